@@ -1,5 +1,8 @@
 """An attempt that a stalled node executes late neither undoes a later write nor contradicts a refusal."""
 
+import asyncio
+import time
+
 import pytest
 
 from cuesta.schema.ranches import RanchRequest
@@ -140,3 +143,46 @@ async def test_a_refusal_is_withdrawn_if_another_attempt_succeeds_before_it_is_r
     monkeypatch.setattr(attempts, "record_refusal", record_after_delayed_attempt)
     reply = await ranch.send_request(*write)
     assert (reply.status, [reply.json]) == (200, [each.json for each in delayed_replies])
+
+
+def send_edit(ranch, headers):
+    return ranch.send_request(
+        "POST", "/edits", {"herd_id": HERD_ID, "geometry": WEST_PADDOCK}, HEADERS | headers
+    )
+
+
+async def test_attempts_that_were_sent_before_a_release_do_not_fence_the_herd_again(ranch):
+    await ranch.send_request("POST", "/release")
+    for age_s in (600, 300):
+        assert_problem(
+            await send_edit(ranch, {"Attempt-Time": str(time.time() - age_s)}), 503, "stale_attempt"
+        )
+    assert (await ranch.client.get_herd(HERD_ID)).is_released
+
+
+async def test_a_slow_clock_costs_an_edit_one_repetition(ranch):
+    await ranch.send_request("POST", "/release")
+    assert (await send_edit(ranch, {"Attempt-Time": str(time.time() - 600)})).status == 503
+    await asyncio.sleep(3)
+    assert (await send_edit(ranch, {"Attempt-Time": str(time.time() - 600)})).status == 201
+
+
+@pytest.mark.parametrize("offset_s", [-600, 600])
+async def test_a_wrong_clock_does_not_delay_a_release(ranch, offset_s):
+    await send_edit(ranch, {})
+    headers = {"Idempotency-Key": "release", "Attempt-Time": str(time.time() + offset_s)}
+    assert (await ranch.send_request("POST", "/release", None, headers)).status == 201
+
+
+async def test_a_full_queue_refuses_an_attempt_that_can_have_waited_for_another_load_balancer(ranch):
+    def send_attempt(delay_s, load_balancer):
+        return send_edit(ranch, {"X-Forwarded-At": f"{started_at + delay_s} {load_balancer}"})
+
+    await ranch.admin.put_ranch(RanchRequest(queue_limit=1))
+    await ranch.send_request("POST", "/edits", {"dev_euis": ranch.dev_euis[:1], "geometry": EAST_PADDOCK})
+    started_at = time.time() + 60
+    assert_problem(await send_attempt(0, "first"), 429, "queue_full")
+    await ranch.admin.put_ranch(RanchRequest(queue_limit=10))
+    for delay_s in (10, 10.5):
+        assert_problem(await send_attempt(delay_s, "resumed"), 429, "queue_full")
+    assert (await send_attempt(15, "resumed")).status == 201

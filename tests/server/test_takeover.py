@@ -7,6 +7,7 @@ import pytest_asyncio
 
 from cuesta.client.api import CuestaClient
 from cuesta.cluster.tasks import wait_until
+from tests.support.cluster import connect_database
 from tests.support.node_harness import start_harness
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
@@ -111,3 +112,29 @@ async def test_a_write_that_waited_through_a_pause_is_not_saved(harness, collar)
         await asyncio.sleep(2)
     assert (await response).status == 503
     assert [herd.id async for herd in collar.ranch.list_herds()] == ["herd"]
+
+
+@pytest.mark.parametrize("stall", ["pause", "disconnection"])
+async def test_a_write_that_stalled_in_an_api_worker_is_not_saved(harness, collar, stall):
+    node = collar.list_nodes()[0]
+    refusal_key = ("cuesta_api_responses_total", "503")
+    refusal_count = (await harness.get_metrics(node)).get(refusal_key, 0)
+    head = (
+        f"POST /v1/ranches/{collar.ranch_id}/release HTTP/1.1\r\nHost: node\r\n"
+        f"Authorization: Bearer {harness.cluster.secrets.admin_token}\r\n\r\n"
+    )
+    query = "SELECT count(*) FROM pg_locks WHERE pg_backend_pid() = ANY (pg_blocking_pids(pid))"
+    _, writer = await asyncio.open_connection(*node.endpoint.listen_address.split(":"))
+    async with connect_database(harness.cluster.database.url) as connection, connection.transaction():
+        await connection.execute("SELECT FROM ranches WHERE ranch_id = $1 FOR NO KEY UPDATE", collar.ranch_id)
+        writer.write(head.encode())
+        await wait_until("the write waits for the ranch's lock", lambda: connection.fetchval(query))
+        if stall == "pause":
+            async with harness.inject_fault("pause", node):
+                await connection.execute("SELECT pg_sleep(2)")
+        else:
+            writer.close()
+            await harness.get_metrics(node)  # The node has then read the end of the connection.
+    await harness.wait_for_metric(node, refusal_key, refusal_count + 1)
+    writer.close()
+    assert not (await collar.ranch.get_herd("herd")).is_released

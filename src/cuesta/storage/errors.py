@@ -24,6 +24,17 @@ class RecordedRefusalError(RequestError):
         self.refusal = refusal
 
 
+class StaleAttemptError(RequestError):
+    """The attempt has waited, so its client may no longer mean it. A new attempt can succeed."""
+
+    def __init__(self, reason: str) -> None:
+        super().__init__(f"this attempt was not saved, because {reason}; send the request again")
+
+
+class OvertakenAttemptError(StaleAttemptError):
+    """By its send time, the attempt precedes a saved change. The client's clock may also be slow."""
+
+
 class AlreadyAppliedError(ConflictError):
     def __init__(self) -> None:
         message = "an earlier attempt of this request was saved, and its result has since been removed"

@@ -2,8 +2,10 @@
 
 import hashlib
 import json
+import os
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from http import HTTPStatus
 from typing import Annotated
 
@@ -11,7 +13,12 @@ from fastapi import Depends, Header, Request, Response
 
 from cuesta.server.api.problems import REFUSAL_ERRORS, convert_error
 from cuesta.storage.connection.database import Database
-from cuesta.storage.errors import AlreadyAppliedError, PreemptedError, RecordedRefusalError
+from cuesta.storage.errors import (
+    AlreadyAppliedError,
+    OvertakenAttemptError,
+    PreemptedError,
+    StaleAttemptError,
+)
 from cuesta.storage.ranches.attempts import Attempt, record_refusal
 
 RESTART_WINDOW_S = 10.0  # A later restart of an import could exceed the load balancer's read timeout.
@@ -25,16 +32,41 @@ _AttemptTime = Annotated[
 
 async def _identify_attempt(
     request: Request, key: IdempotencyKey = None, sent_at: _AttemptTime = None
-) -> Attempt | None:
-    if key is None:
-        return None
-    head = json.dumps([key, request.method, request.scope["path"], request.query_params.multi_items()])
-    attempt = Attempt(hashlib.sha256(head.encode() + await request.body()).digest(), sent_at or time.time())
-    request.state.attempt = attempt
+) -> Attempt:
+    """A write without a key is the only attempt of its request."""
+    path = request.scope["path"]
+    ranch_id = request.path_params.get("ranch_id", "")
+    received_at = request.state.received_at
+    request_id = os.urandom(32)
+    if key:
+        head = json.dumps([key, request.method, path, request.query_params.multi_items()])
+        request_id = hashlib.sha256(head.encode() + await request.body()).digest()
+    clock_id = ""
+    if not sent_at:
+        sent_at, clock_id = _read_forwarding_time(request)
+    attempt = Attempt(
+        request_id,
+        sent_at,
+        clock_id,
+        ranch_id,
+        received_at,
+        # Only a repetition tells a slow clock from a delay, and a release must not wait for one.
+        may_be_overtaken=key is not None and path != f"/v1/ranches/{ranch_id}/release",
+        check_sender=request.scope.get("check_sender"),
+    )
+    request.state.attempt = attempt if key else None
     return attempt
 
 
-KeyedAttempt = Annotated[Attempt | None, Depends(_identify_attempt)]
+def _read_forwarding_time(request: Request) -> tuple[float, str]:
+    """Return when the cluster first read the request, and the load balancer that did, if any."""
+    with suppress(ValueError):
+        seconds, clock_id = request.headers.get("X-Forwarded-At", "").split()
+        return float(seconds), clock_id
+    return request.scope.get("read_at", request.state.received_at), ""
+
+
+KeyedAttempt = Annotated[Attempt, Depends(_identify_attempt)]
 
 
 async def run_attempt(
@@ -44,6 +76,7 @@ async def run_attempt(
     restart_deadline = time.monotonic() + RESTART_WINDOW_S
     is_applied = False
     request.state.attempt = None
+    request.state.received_at = time.time()
     while True:
         try:
             return await handle_request(request)
@@ -62,8 +95,10 @@ async def _confirm_refusal(database: Database, request: Request, error: Exceptio
     """Return False if another attempt of `request` has been applied."""
     attempt = request.state.attempt
     is_dry_run = request.query_params.get("dry_run") == "true"
-    if attempt is None or is_dry_run or isinstance(error, RecordedRefusalError):
+    # A load balancer repeats an attempt that it has abandoned on another node, with the same send time.
+    is_abandoned = isinstance(error, StaleAttemptError) and not isinstance(error, OvertakenAttemptError)
+    if attempt is None or is_dry_run or is_abandoned:
         return True
     failure = convert_error(error)
-    is_final = failure.status_code != HTTPStatus.TOO_MANY_REQUESTS
+    is_final = failure.status_code not in (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE)
     return await record_refusal(database, attempt, failure.to_json(), is_final)

@@ -99,10 +99,10 @@ async def _create_operation(
 ) -> PlanOperation:
     if dry_run:
         response.status_code = 200
-        attempt = None
-    key = attempt.request_id.hex() if attempt else None
+        return PlanOperation(context, ranch_id, Submission(caller.name, None, b"", True, expected_changes))
+    key = attempt.request_id.hex()
     return PlanOperation(
-        context, ranch_id, Submission(caller.name, key, b"", dry_run, expected_changes, attempt)
+        context, ranch_id, Submission(caller.name, key, b"", False, expected_changes, attempt)
     )
 
 

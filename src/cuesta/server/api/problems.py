@@ -121,6 +121,10 @@ def convert_error(error: Exception) -> ProblemError:
             return _convert_outage(error)
         case errors.RecordedRefusalError():
             return ProblemError(**error.refusal)
+        case errors.StaleAttemptError():
+            return ProblemError(
+                503, "stale_attempt", str(error), {"Retry-After": str(_UNAVAILABLE_RETRY_AFTER_S)}
+            )
         case errors.RequestError():
             return _convert_refusal(error)
     return ProblemError(500, "internal_error", "the request failed unexpectedly; see the node's log")

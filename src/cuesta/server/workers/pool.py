@@ -14,7 +14,7 @@ from collections import Counter
 from contextlib import suppress
 from http import HTTPStatus
 from itertools import count
-from typing import Any
+from typing import Any, NamedTuple
 
 from starlette.types import Message, Receive, Scope, Send
 
@@ -22,16 +22,21 @@ from cuesta.server import overload
 from cuesta.server.http.asgi import HttpError, send_problem
 from cuesta.server.node import Node
 from cuesta.server.observability.logs import logger
-from cuesta.server.workers import notifier
+from cuesta.server.workers import notifier, stalled_writes
 from cuesta.server.workers.channel import Channel, ChannelError
 from cuesta.server.workers.fork_server import ForkServer
-from cuesta.server.workers.stalled_writes import refuse_stalled_write
 from cuesta.server.workers.urgency import detect_urgency
 
 HEALTH_CHECK_INTERVAL_S = 1.0
 HEALTH_CHECK_TIMEOUT_S = 60.0  # A worker whose event loop is blocked for this long is killed.
 
 _RANCH_PATH = re.compile(r"/v1/ranches/([^/]+)")
+
+
+class _Request(NamedTuple):
+    receive: Receive
+    send: Send
+    read_at: float  # This is a value of time.monotonic().
 
 
 class _Worker:
@@ -45,17 +50,17 @@ class _Worker:
         self._pid: int | None = None
         self._start_lock = asyncio.Lock()
         self._request_ids = count()
-        self._requests: dict[int, tuple[Receive, Send]] = {}
+        self._requests: dict[int, _Request] = {}
         self._started_responses: set[int] = set()
 
     def compute_load(self) -> float:
         """Return the total time for which its present ranches have occupied this worker."""
         return len(self._assigned_at) * time.monotonic() - sum(self._assigned_at.values())
 
-    async def relay_request(self, ranch_id: str, scope: Scope, receive: Receive, send: Send) -> None:
+    async def relay_request(self, ranch_id: str, scope: Scope, request: _Request) -> None:
         overload.check_worker_capacity(len(self._requests), self.request_counts[ranch_id])
         request_id = next(self._request_ids)
-        self._requests[request_id] = receive, send
+        self._requests[request_id] = request
         self.request_counts[ranch_id] += 1
         self._assigned_at.setdefault(ranch_id, time.monotonic())
         try:
@@ -99,14 +104,20 @@ class _Worker:
 
     async def receive_message(self, request_id: int) -> Message:
         request = self._requests.get(request_id)
-        return await request[0]() if request else {"type": "http.disconnect"}
+        return await request.receive() if request else {"type": "http.disconnect"}
+
+    async def find_stall(self, request_id: int) -> str | None:
+        if (request := self._requests.get(request_id)) is None:
+            return "the node is stopping"
+        age_s = time.monotonic() - request.read_at
+        return await stalled_writes.find_stall(request.receive, age_s, self._node.get_running_duration())
 
     async def send_messages(self, request_id: int, messages: list[Message]) -> None:
         for message in messages:
             if "status" in message:
                 self._started_responses.add(request_id)
                 self._node.metrics.api_responses.labels(message["status"]).inc()
-            await self._requests[request_id][1](message)
+            await self._requests[request_id].send(message)
 
     async def call_live_view(self, name: str, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
         return await getattr(self._node.live_view, name)(*arguments, **keywords)
@@ -123,7 +134,9 @@ class _Worker:
                 logger.error("fork_server_exited")
                 signal.raise_signal(signal.SIGTERM)
                 raise
-            channel = Channel([self.receive_message, self.send_messages, self.call_live_view])
+            channel = Channel(
+                [self.receive_message, self.find_stall, self.send_messages, self.call_live_view]
+            )
             await asyncio.get_running_loop().create_unix_connection(lambda: channel, sock=connection)
             self._channel = channel
             self._pid = None
@@ -154,11 +167,12 @@ class WorkerPool:
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         ranch_id = match[1] if (match := _RANCH_PATH.match(scope["path"])) else ""
         try:
+            stalled_writes.refuse_stalled_write(scope, self._node.get_running_duration())
+            scope["read_at"], read_at = time.time(), time.monotonic()
             is_urgent, receive = await detect_urgency(scope, receive)
             async with self._node.api_admission.admit_request(ranch_id, scope, is_urgent):
-                refuse_stalled_write(scope, self._node.get_running_duration())
                 worker = self._urgent_worker if is_urgent else self._select_worker(ranch_id, scope)
-                await worker.relay_request(ranch_id, scope, receive, send)
+                await worker.relay_request(ranch_id, scope, _Request(receive, send, read_at))
         except HttpError as error:
             self._node.metrics.api_responses.labels(error.status.value).inc()
             await send_problem(send, error)

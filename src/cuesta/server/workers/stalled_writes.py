@@ -1,21 +1,22 @@
-"""Refuses a write that can have waited in a socket while the node was paused.
+"""Recognizes a write that waited while the node was paused, or whose client no longer waits for it.
 
-Its client may have given up, or been refused by another node, and the farmer may have acted since.
+The client may have been refused by another node, and the farmer may have acted since.
 """
 
+import asyncio
 import time
+from contextlib import suppress
 from http import HTTPStatus
 
-from starlette.types import Scope
+from starlette.types import Receive, Scope
 
 from cuesta.server.http.asgi import HttpError
-
-_BACKLOG_DURATION_S = 1.0  # A resumed node reads all waiting requests within this time.
+from cuesta.storage.ranches.attempts import BACKLOG_DURATION_S
 
 
 def refuse_stalled_write(scope: Scope, running_duration_s: float) -> None:
-    """`running_duration_s` is the time since the end of the node's latest pause."""
-    if running_duration_s > _BACKLOG_DURATION_S or scope["method"] in ("GET", "HEAD"):
+    """Check a write that was just read. `running_duration_s` is the time since the node's latest pause."""
+    if running_duration_s > BACKLOG_DURATION_S or scope["method"] in ("GET", "HEAD"):
         return
     try:
         age_s = time.time() - float(dict(scope["headers"]).get(b"attempt-time", 0))
@@ -24,3 +25,15 @@ def refuse_stalled_write(scope: Scope, running_duration_s: float) -> None:
     if not abs(age_s) <= running_duration_s:
         detail = "the node was paused, so it has not saved this request; send it again"
         raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "node_resumed", detail)
+
+
+async def find_stall(receive: Receive, age_s: float, running_duration_s: float) -> str | None:
+    """Return why a write that was read `age_s` ago must not be saved. This discards its unread body."""
+    if running_duration_s < age_s:
+        return "the node was paused"
+    with suppress(TimeoutError):
+        async with asyncio.timeout(0):
+            while (await receive())["type"] != "http.disconnect":
+                pass
+        return "its connection was closed"
+    return None

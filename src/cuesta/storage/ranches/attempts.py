@@ -1,26 +1,42 @@
 """Gives all attempts of one request the same outcome: it is applied once, or it is refused.
 
-An attempt that timed out on a paused or partitioned node still executes when that node returns. By then the
-client may have repeated it on another node. The late attempt must neither undo the changes that followed a
-success, nor succeed after a refusal (journal/late-attempts.md).
+An attempt that timed out on a paused or partitioned machine still executes when that machine returns. By then
+the client may have repeated it elsewhere, or given up. The late attempt must neither undo the changes that
+followed it, nor succeed after a refusal (journal/late-attempts.md, journal/stale-writes.md).
 """
 
+from collections.abc import Awaitable, Callable
 from math import inf
 from typing import Any, NamedTuple
 
-from cuesta.storage.connection.database import Connection, Database
-from cuesta.storage.errors import RecordedRefusalError
+import asyncpg
 
-_CLAIM_REQUEST = """
-    INSERT INTO decided_requests AS stored VALUES ($1) ON CONFLICT (request_id) DO UPDATE
-    SET decided_at = now(), refusal = NULL, refused_until = NULL WHERE stored.refused_until < $2
-    RETURNING true
+from cuesta.storage.connection.database import Connection, Database
+from cuesta.storage.errors import OvertakenAttemptError, RecordedRefusalError
+
+MAX_TRANSIT_TIME_S = 2.0  # Requests that were sent within this time of each other count as concurrent.
+BACKLOG_DURATION_S = 1.0  # A resumed process reads all waiting requests within this time.
+_MAX_DELAY_S = 30 * 86400.0  # No connection outlasts this, so an older send time comes from an unset clock.
+
+_INSERT_REQUEST = """
+    INSERT INTO decided_requests (request_id, ranch_id, received_at) VALUES ($1, $2, $3)
+    ON CONFLICT (request_id) DO UPDATE SET decided_at = now() WHERE false RETURNING true
+"""  # A conflict only locks the row.
+_REPLACE_REFUSAL = """
+    UPDATE decided_requests
+    SET ranch_id = $2, received_at = $3, decided_at = now(), refusal = NULL, refused_until = NULL
+    WHERE request_id = $1
 """
-_RECORD_REFUSAL = """
-    INSERT INTO decided_requests AS stored (request_id, refusal, refused_until) VALUES ($1, $2, $3)
-    ON CONFLICT (request_id) DO UPDATE
+_RECORD_REFUSAL = f"""
+    INSERT INTO decided_requests AS stored (request_id, refusal, refused_until, received_at, clock_ids)
+    VALUES ($1, $2, $3, $4, ARRAY[$5]) ON CONFLICT (request_id) DO UPDATE
     SET refusal = CASE WHEN $3 > stored.refused_until THEN $2 ELSE stored.refusal END,
-        refused_until = greatest(stored.refused_until, $3)
+        received_at = CASE WHEN $3 > stored.refused_until THEN $4 ELSE stored.received_at END,
+        refused_until = greatest(
+            stored.refused_until, $3,
+            CASE WHEN $5 <> ALL (stored.clock_ids) THEN $3 + {BACKLOG_DURATION_S} END
+        ),
+        clock_ids = array_remove(stored.clock_ids, $5) || excluded.clock_ids
     WHERE stored.refusal IS NOT NULL RETURNING true
 """
 
@@ -28,21 +44,62 @@ _RECORD_REFUSAL = """
 class Attempt(NamedTuple):
     request_id: bytes  # The id is equal for all attempts of a request.
     sent_at: float  # This time orders the attempts of a request.
+    # This names the load balancer that supplied `sent_at`. The attempt can have waited for it before.
+    clock_id: str = ""
+    ranch_id: str = ""
+    received_at: float = 0.0
+    may_be_overtaken: bool = False  # If this is true, `sent_at` also orders it among the ranch's requests.
+    # This raises StaleAttemptError if the client has given up, or the node has been paused.
+    check_sender: Callable[[], Awaitable[None]] | None = None
 
 
 async def claim_request(connection: Connection, attempt: Attempt | None) -> bool:
-    """Record in this transaction that the request is applied. Return False if another attempt applied it."""
-    if attempt is None or await connection.fetchval(_CLAIM_REQUEST, *attempt):
+    """Record in this transaction that the request is applied. Return False if another attempt applied it.
+
+    Call it with the locks that order the write, so that no later write can commit after the checks.
+    """
+    if attempt is None:
         return True
-    query = "SELECT refusal FROM decided_requests WHERE request_id = $1"
-    if refusal := await connection.fetchval(query, attempt.request_id):
-        raise RecordedRefusalError(refusal)
-    return False
+    values = attempt.request_id, attempt.ranch_id, attempt.received_at
+    stored = None
+    if not await connection.fetchval(_INSERT_REQUEST, *values):
+        query = """
+            SELECT refusal, refused_until, received_at, clock_ids FROM decided_requests WHERE request_id = $1
+        """
+        [stored] = await connection.fetch(query, attempt.request_id)
+        if not stored["refusal"]:
+            return False
+        if attempt.sent_at <= stored["refused_until"] or attempt.clock_id not in [
+            "",
+            *(stored["clock_ids"] or ()),
+        ]:
+            raise RecordedRefusalError(stored["refusal"])
+        await connection.execute(_REPLACE_REFUSAL, *values)
+    if attempt.check_sender:
+        await attempt.check_sender()
+    if attempt.may_be_overtaken and _was_delayed(attempt, stored):
+        query = """
+            SELECT true FROM decided_requests WHERE request_id <> $1 AND ranch_id = $2 AND received_at > $3
+        """
+        if await connection.fetchval(query, *values[:2], attempt.sent_at + MAX_TRANSIT_TIME_S):
+            raise OvertakenAttemptError("a change that was made after its Attempt-Time is already saved")
+    return True
+
+
+def _was_delayed(attempt: Attempt, refused: asyncpg.Record | None) -> bool:
+    """A slow clock looks like a delay, until two attempts arrive about as far apart as they were sent."""
+    if refused and refused["received_at"]:
+        send_interval_s = attempt.sent_at - refused["refused_until"]
+        if abs(attempt.received_at - refused["received_at"] - send_interval_s) < send_interval_s / 2:
+            return False
+    return MAX_TRANSIT_TIME_S < attempt.received_at - attempt.sent_at < _MAX_DELAY_S
 
 
 async def record_refusal(database: Database, attempt: Attempt, refusal: Any, is_final: bool) -> bool:
     """Refuse the attempts sent until `attempt`, or all if `is_final`. Return False if one was applied."""
     refused_until = inf if is_final else attempt.sent_at
     async with database.write() as connection:
-        is_recorded = await connection.fetchval(_RECORD_REFUSAL, attempt.request_id, refusal, refused_until)
+        is_recorded = await connection.fetchval(
+            _RECORD_REFUSAL, attempt.request_id, refusal, refused_until, attempt.received_at, attempt.clock_id
+        )
     return bool(is_recorded)

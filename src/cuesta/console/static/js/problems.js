@@ -18,6 +18,7 @@ const PROBLEMS = {
   server_unavailable: describeOutage,
   store_unavailable: describeOutage,
   preempted: describeOutage,
+  stale_attempt: describeOutage,
   not_sent: () => translate("Not sent: there was no connection. Nothing has changed."),
   outcome_unknown: () =>
     translate("No answer arrived, so this may or may not have been saved. Check when you have a connection."),

@@ -3,7 +3,6 @@
 import asyncio
 import json
 import pickle
-import secrets
 import sys
 from contextlib import suppress
 from datetime import timedelta
@@ -30,7 +29,7 @@ _RENEWAL_INTERVAL_S = forecasts.LEASE.total_seconds() / 6
 @router.post("", status_code=202, dependencies=OPERATOR_ONLY)
 async def start_forecast(context: Context, request: ForecastRequest, attempt: KeyedAttempt) -> Forecast:
     """Start a forecast, unless another is running. Poll it until its `status` is not `running`."""
-    forecast_id = (attempt.request_id if attempt else secrets.token_bytes()).hex()[:16]
+    forecast_id = attempt.request_id.hex()[:16]
     fleet = await observe_fleet(context, request)
     if await forecasts.insert_forecast(context.database, forecast_id, request.deadline_s):
         context.tasks.start(_compute_forecast(context.database, forecast_id, fleet))

@@ -1,0 +1,40 @@
+# An edit from a paused machine fenced a released herd
+
+An independent tester paused a machine while edits were on their way, released the herds elsewhere, and resumed it. The edits were
+then saved. They had waited in nginx's socket or in an API worker, and one had even been refused with 429 on another machine.
+
+## Cause
+
+The only check ran in the node's main process, before it passed a request on, and knew only of that process's own pauses. nginx
+stamped a request without `Attempt-Time` when it resumed, so the request looked newer than its refused repetition.
+
+## Fix
+
+`claim_request` now decides, inside the transaction and under the locks that order the write.
+
+- It asks the node whether the client is still connected, and whether the node has been paused since it read the request. This needs
+  no client's clock, so it also covers releases and writes without a key.
+- A closed connection can go unnoticed, since a paused machine can lose the FIN. So a write with a key is also refused if the ranch
+  has saved one that arrived over 2 s after this one was sent. A slow clock looks the same. The refusal is therefore recorded, and a
+  repetition passes if the two arrived about as far apart as they were sent. Attempts from one backlog arrive together, and fail.
+- nginx's stamp names its load balancer. After a 429, the first attempt through each other load balancer is refused too.
+
+| Rejected option | Objection |
+|---|---|
+| Refuse every old `Attempt-Time` | A phone with a slow clock could save nothing. |
+| Check the connection just before the commit | nginx abandons a node after 6 s. A release that takes longer would never be saved. |
+| Refuse any write that another has overtaken before its commit | A long import would starve among ordinary edits. |
+| One row per ranch with its latest write | Map changes claim before they lock the ranch, and plans after, so they would deadlock. |
+
+## Cost and limits
+
+Each write makes one more call from its worker to the node, and one without a key now stores a row too. A client whose clock is
+slow repeats a write once if the ranch was changed within its clock's error.
+
+Only the closed connection protects a release, a write without `Attempt-Time` and one from a fast clock while they wait in a paused
+nginx, because nothing in such a request differs from a new one.
+
+## Tests
+
+The last four tests of `tests/api/test_delayed_attempts.py`, and `test_a_write_that_stalled_in_an_api_worker_is_not_saved` in
+`tests/server/test_takeover.py`.
