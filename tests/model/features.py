@@ -4,6 +4,7 @@ from cuesta.checker.containment.announcements import UNFENCED_CODES
 from cuesta.checker.containment.land import compute_distance_m
 from cuesta.checker.model import operations
 from cuesta.checker.model.comparison import check_change_set, require_equal
+from cuesta.checker.model.herds import is_fence_removed
 from cuesta.checker.model.state import UnspecifiedError
 from cuesta.checker.model.transitions import apply_operation
 from cuesta.protocol.fence import convert_to_degrees
@@ -32,7 +33,7 @@ async def transfer_collar(world, step):
     source_model.retired_dev_euis.remove(name)
     entry = operations.CollarEntry(name, step.herd_id, animal_id)
     target_model = apply_operation(target.model, operations.RegisterCollars(step.label, (entry,)))
-    loses_fence = source.model.get_due_fence(name) and not target_model.get_due_fence(name)
+    loses_fence = is_fence_removed(source.model, target_model, [name])
     expected_refusal = "fence_removal" if loses_fence and not step.confirm_fence_removal else None
 
     reply = await world.send_json(source, "POST", f"/collars/{name}/transfer", body)

@@ -2,9 +2,12 @@
 
 from dataclasses import replace
 
+import pytest
+
 from cuesta.schema.ranches import RanchRequest
 from tests.support.api import HERD_ID, allocate_dev_euis
 from tests.support.plans import Farmer, list_names
+from tests.support.risks import PLAN_PATH, deliver_plan
 
 
 async def test_a_collar_whose_move_was_cancelled_returns_with_its_herd(farmer, collars):
@@ -122,3 +125,37 @@ async def test_undo_of_a_herd_leaves_the_other_herds_released(farmer, collars):
     assert await farmer.deliver() == [None, "A", "A"]
     await farmer.post("/herds/calves/undo")
     assert await farmer.deliver() == ["A", "A", "A"]
+
+
+async def test_undo_of_a_herd_skips_a_pen_that_has_ended(farmer, collars):
+    edit = await farmer.move("B")
+    await farmer.move("Pen", collars[:1], until=farmer.get_time(1).isoformat())
+    farmer.set_day(2)
+    assert (await farmer.post("/herds/heifers/undo"))["reverted_change"]["id"] == edit["changes"]["id"]
+    assert await farmer.deliver() == ["A"] * 3
+
+
+@pytest.mark.usefixtures("prepare_ranch")
+@pytest.mark.parametrize("fields", [{"urgent": True}, {"handover": False}])
+async def test_cancellation_keeps_the_options_of_an_undelivered_due_edit(farmer, fields):
+    pending_edits = [await farmer.move("C", day=day) for day in (1, 2, 3)]
+    edit = await farmer.move("AB", scheduled_moves="keep", **fields)
+    for pending_edit in pending_edits[:2]:
+        cancellation = await farmer.cancel(pending_edit)
+        assert (cancellation["urgent"], cancellation["previous_geometry"]) == (edit["urgent"], None)
+    await deliver_plan(farmer, (250, 100))
+    cancellation = await farmer.cancel(pending_edits[2])
+    assert (cancellation["urgent"], cancellation["handover"]) == (False, None)
+
+
+@pytest.mark.parametrize("days", [(0.8, 1), (0.9, 1.1), (1.9, 2)])
+async def test_cancelling_a_retimed_transit_fence_drops_its_destination(farmer, days):
+    start = farmer.get_time(0.9).isoformat()
+    saved = await farmer.move("C", day=1, path="/transit-moves", transit_start_at=start)
+    moves = [
+        {"id": saved[part]["id"], "activate_at": farmer.get_time(day).isoformat()}
+        for part, day in zip(("transit", "destination"), days, strict=True)
+    ]
+    transit, _ = (await farmer.send("PUT", PLAN_PATH, {"moves": moves}))["moves"]
+    await farmer.cancel(transit)
+    assert await farmer.get_herd_plan() == ["A"]

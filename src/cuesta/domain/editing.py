@@ -20,7 +20,13 @@ from cuesta.domain.timelines import (
     list_pending_moves,
     sort_moves,
 )
-from cuesta.domain.transits import TransitBasis, TransitOutdatedError, drop_stale_transits, get_transit_origin
+from cuesta.domain.transits import (
+    TransitBasis,
+    TransitOutdatedError,
+    drop_stale_transits,
+    get_transit_origin,
+    link_transits,
+)
 
 ScheduledMovePolicy = Literal["cancel", "keep"]
 
@@ -100,17 +106,14 @@ def replace_plan(
         raise InvalidInputError(message, "duplicate_move_time")
     if times and min(times) <= state.now:
         raise InvalidInputError("every move of a plan must be in the future", "activation_in_past")
-    pending = {
-        _build_match_key(move, pending_edits[move.edit_id]): move
-        for move in list_pending_moves(herd.moves, state.now)
-    }
-    transits = {move.fence_digest: move.transit for move in pending.values() if move.transit}
+    former_moves = list_pending_moves(herd.moves, state.now)
+    pending = {_build_match_key(move, pending_edits[move.edit_id]): move for move in former_moves}
     state, drafted_moves = _create_moves(state, drafts, herd.key)
-    moves = [
-        pending.get(_build_match_key(move, draft))
-        or structs.replace(move, transit=transits.get(move.fence_digest))
+    moves = sort_moves(
+        pending.get(_build_match_key(move, draft), move)
         for move, draft in zip(drafted_moves, drafts, strict=True)
-    ]
+    )
+    moves = link_transits(former_moves, moves)
     state = set_moves(state, herd, [*list_due_moves(herd.moves, state.now), *moves])
     used_moves = {move.edit_id: move for move in state.herds[herd.key].moves}
     new_edits = (

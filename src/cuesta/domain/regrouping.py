@@ -1,13 +1,14 @@
 """Operations that change which herds exist and which collars are in them."""
 
 import uuid
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, replace
 
 from msgspec import structs
 
 from cuesta.domain.errors import ConflictError, InvalidInputError
+from cuesta.domain.patches import Patch
 from cuesta.domain.schedules import build_unknown_schedule
 from cuesta.domain.state import NO_HERD, Cohort, EditCopy, Herd, PlanState
 from cuesta.domain.timelines import Move, Timeline, list_live_moves
@@ -61,6 +62,37 @@ def has_due_fence(state: PlanState, dev_eui: str) -> bool:
     return any(_is_fenced(state, cohort) for cohort in state.cohorts if dev_eui in cohort.dev_euis)
 
 
+def refuse_fence_removal(before: PlanState, after: PlanState) -> None:
+    """Raise if a collar has a due fence in `before` and none in `after`, which can be another ranch's."""
+    fenced = frozenset[str]().union(*(each.dev_euis for each in before.cohorts if _is_fenced(before, each)))
+    removal_counts: Counter[str] = Counter()
+    for cohort in after.cohorts:
+        if not _is_fenced(after, cohort):
+            removal_counts[after.get_herd_of(cohort).herd_id] += len(cohort.dev_euis & fenced)
+    if removal_counts := +removal_counts:
+        raise FenceRemovalError(*min(removal_counts.items()))
+
+
+def list_regrouped_collars(before: PlanState, after: PlanState) -> frozenset[str]:
+    """Return the collars that are in one herd in `before`, and in another in `after`."""
+    cohorts = (
+        each
+        for each in after.cohorts
+        if each.cohort_id and each.herd_key not in (NO_HERD.key, before.get_origin(each).herd_key)
+    )
+    return frozenset[str]().union(*(cohort.dev_euis for cohort in cohorts))
+
+
+def regroup_patch(patch: Patch, dev_euis: frozenset[str], now: float) -> Patch:
+    """Apply the change of herd of `dev_euis` to the individual moves that an undo of `patch` restores."""
+    collars = []
+    for members, part in patch.collars:
+        moves = tuple(_follow_new_herd(move, now) for move in part.removed_moves)
+        moved = members & dev_euis if moves != part.removed_moves else frozenset()
+        collars += [(members - moved, part), (moved, structs.replace(part, removed_moves=moves))]
+    return Patch(patch.herds, [each for each in collars if each[0]])
+
+
 def join_herds(state: PlanState, herd_ids: Mapping[str, str], options: Regrouping) -> PlanState:
     """Put each collar into the herd that `herd_ids` gives for its DevEUI. Missing herds are created."""
     cohorts: list[Cohort] = []
@@ -77,14 +109,9 @@ def join_herds(state: PlanState, herd_ids: Mapping[str, str], options: Regroupin
     founders = {herd_id: parts for herd_id, parts in joining.items() if herd_id not in state.herds_by_id}
     state = _create_herds(state, founders, options)
     for herd_id, parts in sorted(joining.items()):
-        removal_count = 0
         for part in parts:
             moves = tuple(_follow_new_herd(move, state.now) for move in part.individual_moves)
             cohorts.append(replace(part, herd_key=state.get_herd(herd_id).key, individual_moves=moves))
-            if _is_fenced(state, part) and not _is_fenced(state, cohorts[-1]):
-                removal_count += len(part.dev_euis)
-        if removal_count and not options.confirm_fence_removal:
-            raise FenceRemovalError(herd_id, removal_count)
     return replace(state, cohorts=cohorts)
 
 
@@ -94,14 +121,14 @@ def create_herd(state: PlanState, herd_id: str, dev_euis: Iterable[str], options
     return state if herd_id in state.herds_by_id else _create_herds(state, {herd_id: []}, options)
 
 
-def merge_herds(state: PlanState, herd_id: str, source_ids: Set[str], options: Regrouping) -> PlanState:
+def merge_herds(state: PlanState, herd_id: str, source_ids: Set[str]) -> PlanState:
     if state.get_herd(herd_id).herd_id in source_ids:
         raise InvalidInputError(f"herd {herd_id!r} cannot be merged into itself")
     keys = {state.get_herd(source_id).key for source_id in source_ids}
     herd_ids = {
         dev_eui: herd_id for each in state.cohorts if each.herd_key in keys for dev_eui in each.dev_euis
     }
-    state = join_herds(state, herd_ids, options)
+    state = join_herds(state, herd_ids, Regrouping())
     for source_id in source_ids:
         state = delete_herd(state, source_id)
     return state

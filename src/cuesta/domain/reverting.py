@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping, Set
 from dataclasses import replace
+from operator import attrgetter
 
 from msgspec import structs
 
@@ -11,16 +12,16 @@ from cuesta.domain.patches import Patch, TimelinePatch
 from cuesta.domain.regrouping import copy_moves
 from cuesta.domain.state import Cohort, EditDraft, NewEdit, PlanState
 from cuesta.domain.timelines import (
+    NO_MOVE,
     Move,
     Timeline,
     drop_ended_moves,
     get_due_move,
     list_live_keys,
-    list_live_moves,
     list_pending_moves,
     sort_moves,
 )
-from cuesta.domain.transits import drop_stale_transits
+from cuesta.domain.transits import drop_stale_transits, find_destination
 
 
 class HistoryUnavailableError(ConflictError):
@@ -33,13 +34,8 @@ def cancel_move(state: PlanState, edit_id: str) -> PlanState:
     def drop_move(timeline: Timeline) -> Timeline:
         for move in list_pending_moves(timeline, state.now):
             if move.edit_id == edit_id:
-                # The destination that was saved with a transit fence has the next key.
-                destination = move.transit and (move.key + 1, move.transit.destination_digest)
-                return tuple(
-                    each
-                    for each in timeline
-                    if each is not move and (each.key, each.fence_digest) != destination
-                )
+                destination = find_destination(timeline, move)
+                return tuple(each for each in timeline if each is not move and each is not destination)
         return timeline
 
     cohorts = [replace(each, individual_moves=drop_move(each.individual_moves)) for each in state.cohorts]
@@ -97,10 +93,22 @@ def revert_patch(
     return state
 
 
-def find_release_id(state: PlanState) -> str | None:
-    """Return the latest release that is the due move of a herd."""
+def is_revertible(state: PlanState, patch: Patch) -> bool:
+    """Return whether an undo of `patch` would change a due or pending move."""
+    reverted = revert_patch(state, patch, patch.herds.keys(), "keep")
+    return reverted.herds != state.herds or any(
+        cohort.individual_moves != state.get_origin(cohort).individual_moves for cohort in reverted.cohorts
+    )
+
+
+def find_release_move(state: PlanState) -> Move:
+    """Return the latest release that is the due move of a herd, or `NO_MOVE`."""
     moves = [get_due_move(herd.moves, state.now) for herd in state.herds.values()]
-    return max(((move.key, move.release_id) for move in moves if move.release_id), default=(0, None))[1]
+    return max((move for move in moves if move.release_id), key=attrgetter("key"), default=NO_MOVE)
+
+
+def find_release_id(state: PlanState) -> str | None:
+    return find_release_move(state).release_id
 
 
 def list_release_ids(state: PlanState) -> set[str]:
@@ -108,29 +116,6 @@ def list_release_ids(state: PlanState) -> set[str]:
     if not find_release_id(state):
         return set()
     return {move.release_id for herd in state.herds.values() for move in herd.moves if move.release_id}
-
-
-def list_suspended_moves(state: PlanState, patches: Mapping[str, Patch]) -> dict[str, list[Move]]:
-    """Return, by herd key, the pending moves and the pens that `revert_releases` would bring back."""
-    resumed = revert_releases(state, patches)
-    source_edit_ids = {copy.edit_id: copy.source_edit_id for copy in resumed.edit_copies}
-
-    def collect_moves(plans: PlanState, herd_key: str) -> dict[int, Move]:
-        moves = list(list_pending_moves(plans.herds[herd_key].moves, plans.now))
-        for cohort in plans.cohorts:
-            if cohort.herd_key == herd_key:
-                moves += list_live_moves(cohort.individual_moves, plans.now)
-        return {move.key: move for move in moves if move.key}
-
-    suspended = {}
-    for herd_key in state.herds:
-        present_moves = collect_moves(state, herd_key)
-        suspended[herd_key] = [
-            structs.replace(move, edit_id=source_edit_ids.get(move.edit_id, move.edit_id))
-            for move in sort_moves(collect_moves(resumed, herd_key).values())
-            if move.key not in present_moves
-        ]
-    return suspended
 
 
 def revert_releases(state: PlanState, patches: Mapping[str, Patch]) -> PlanState:

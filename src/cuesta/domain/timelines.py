@@ -40,6 +40,7 @@ class Move(Struct, frozen=True, omit_defaults=True, gc=False):
     is_oldest: bool = False  # If this is true, the moves before this one are no longer stored.
     original_edit_id: str = ""  # This is set if `edit_id` is a later edit that assigned the same move again.
     transit: Transit | None = None
+    is_destination: bool = False  # A plan saved this move as the destination of the preceding transit fence.
     release_id: str | None = None  # This identifies the change that released the ranch.
     # An individual move ends at `ends_at`, or at its herd's first scheduled move after `ends_after`.
     ends_at: float | None = None

@@ -1,10 +1,13 @@
 """When a transit fence starts, and when it has lost its purpose."""
 
 import math
+from itertools import pairwise, takewhile
 from typing import NamedTuple
 
+from msgspec import structs
+
 from cuesta.domain.errors import ConflictError
-from cuesta.domain.timelines import NO_MOVE, Move, Timeline, get_due_move, list_due_moves
+from cuesta.domain.timelines import NO_MOVE, Move, Timeline, get_due_move, list_due_moves, list_pending_moves
 
 DEFAULT_TRANSIT_S = 3600
 
@@ -34,6 +37,40 @@ def get_transit_origin(timeline: Timeline, now: float, starts_at: float) -> Move
     if not origin.fence_digest:
         raise ConflictError("the herd has no fence to start a transit from", "no_current_fence")
     return origin
+
+
+def find_destination(timeline: Timeline, move: Move) -> Move | None:
+    """Return the destination of `move` if that is a transit fence, unless a later edit has replaced it."""
+    if move.transit is None:
+        return None
+    for later in takewhile(lambda each: not each.transit, list_pending_moves(timeline, move.starts_at)):
+        if later.is_destination and later.fence_digest == move.transit.destination_digest:
+            return later
+    # The two moves of one transit request have consecutive keys.
+    destination = move.key + 1, move.transit.destination_digest
+    return next((each for each in timeline if (each.key, each.fence_digest) == destination), None)
+
+
+def link_transits(former_moves: Timeline, moves: Timeline) -> Timeline:
+    """Return a plan's `moves` with the transit moves of `former_moves`, whichever part has a new edit."""
+    former_keys = {move.key for move in former_moves}
+    destinations = {find_destination(former_moves, move) for move in former_moves}
+    transits = [(move.fence_digest, move.transit) for move in former_moves if move.transit]
+    linked = list(moves)
+    for index, (move, following) in enumerate(pairwise((*moves, NO_MOVE))):
+        # The way there and the way back can have the same transit fence.
+        matches = {each.destination_digest: each for digest, each in transits if digest == move.fence_digest}
+        if not matches:
+            continue
+        if move.key not in former_keys:
+            transit = matches.get(following.fence_digest) or next(iter(matches.values()))
+            transit = structs.replace(transit, ends_at=following.starts_at)
+            linked[index] = structs.replace(linked[index], transit=transit)
+        if following.fence_digest in matches and (
+            following in destinations or following.key not in former_keys
+        ):
+            linked[index + 1] = structs.replace(following, is_destination=True)
+    return tuple(linked)
 
 
 def drop_stale_transits(timeline: Timeline, now: float) -> Timeline:

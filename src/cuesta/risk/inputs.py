@@ -7,6 +7,7 @@ from functools import cached_property
 from typing import NamedTuple
 
 from cuesta.domain.holdings import Holdings
+from cuesta.domain.suspensions import ForfeitedMove
 from cuesta.domain.timelines import Move
 from cuesta.geometry.geojson import parse_fence
 from cuesta.geometry.hazards import HazardIndex
@@ -57,11 +58,12 @@ class MoveContent(NamedTuple):
 
 @dataclass(frozen=True)
 class Circumstances:
-    """What is the same before and after an operation."""
+    """What an assessment needs besides the plans and the map."""
 
     contents: Mapping[str, MoveContent]  # The key is the edit id.
     holdings: Holdings
     suspended_moves: Mapping[str, Sequence[Move]]  # The keys are those of the released herds.
+    forfeited_moves: Sequence[ForfeitedMove]
     # These collars were never heard, on a ranch where other collars speak protocol 1.
     uncertain_dev_euis: frozenset[str]
 

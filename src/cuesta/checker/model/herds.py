@@ -1,10 +1,11 @@
 """Operations on herds and collars. Each function modifies `ranch`."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from cuesta.checker.model import operations
 from cuesta.checker.model.operations import CollarEntry, RegisterCollars
 from cuesta.checker.model.state import Collar, Delta, RanchModel, RefusalError, Timeline, UnspecifiedError
+from cuesta.checker.model.undo import copy_without_releases
 
 
 def register_collars(ranch: RanchModel, registration: RegisterCollars) -> None:
@@ -16,7 +17,7 @@ def register_collars(ranch: RanchModel, registration: RegisterCollars) -> None:
     for entry in registration.collars:
         if entry.dev_eui in ranch.retired_dev_euis and not entry.animal_id:
             raise UnspecifiedError(f"retired collar {entry.dev_eui} may or may not keep its ear tag")
-        key = ranch.former_keys.pop(entry.dev_eui, f"{entry.dev_eui}:{registration.label}")
+        key = f"{entry.dev_eui}:{registration.label}"
         collar = ranch.collars.get(entry.dev_eui) or Collar("", key, None)
         ranch.timelines.setdefault(collar.timeline_key, ())
         ranch.retired_dev_euis.discard(entry.dev_eui)
@@ -26,10 +27,17 @@ def register_collars(ranch: RanchModel, registration: RegisterCollars) -> None:
     animal_ids = [collar.animal_id for collar in ranch.collars.values() if collar.animal_id]
     if len(set(animal_ids)) < len(animal_ids):
         raise RefusalError("ear_tag_in_use")
-    if not registration.confirm_fence_removal and any(
-        before.get_due_fence(dev_eui) and not ranch.get_due_fence(dev_eui) for dev_eui in before.collars
-    ):
+    if not registration.confirm_fence_removal and is_fence_removed(before, ranch, before.collars):
         raise RefusalError("fence_removal")
+
+
+def is_fence_removed(before: RanchModel, after: RanchModel, dev_euis: Collection[str]) -> bool:
+    """Return whether a collar loses the fence that is due now, or the one that a release has suspended."""
+    return any(
+        first.get_due_fence(dev_eui) and not second.get_due_fence(dev_eui)
+        for first, second in [(before, after), (copy_without_releases(before), copy_without_releases(after))]
+        for dev_eui in dev_euis
+    )
 
 
 def _select_source(ranch: RanchModel, dev_euis: Sequence[str], copy_plan_from: str | None) -> str | None:
@@ -127,5 +135,5 @@ def replace_collar(ranch: RanchModel, replacement: operations.ReplaceCollar) -> 
 
 def retire_collar(ranch: RanchModel, retirement: operations.RetireCollar) -> None:
     del ranch.timelines[ranch.get_collar(retirement.old_dev_eui).timeline_key]
-    ranch.former_keys[retirement.old_dev_eui] = ranch.collars.pop(retirement.old_dev_eui).timeline_key
+    del ranch.collars[retirement.old_dev_eui]
     ranch.retired_dev_euis.add(retirement.old_dev_eui)

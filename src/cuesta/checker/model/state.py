@@ -65,8 +65,6 @@ class RanchModel:
     herd_keys: dict[str, str] = field(default_factory=dict)  # This maps each herd id to its timeline key.
     collars: dict[str, Collar] = field(default_factory=dict)  # This holds only the active collars.
     retired_dev_euis: set[str] = field(default_factory=set)
-    # These are the timeline keys of collars that have left.
-    former_keys: dict[str, str] = field(default_factory=dict)
     timelines: dict[str, Timeline] = field(default_factory=dict)
     changes: dict[str, Change] = field(default_factory=dict)  # The key is the change's label.
     paddock_shapes: dict[str, str] = field(default_factory=dict)

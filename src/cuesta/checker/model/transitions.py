@@ -47,7 +47,12 @@ def apply_operation(before: RanchModel, operation: operations.Operation, author:
     }
     if isinstance(operation, _Reversal):
         ranch.reassigning_authors |= {ranch.get_current_move(key).name: author for key in deltas}
-        ranch.reassigned_moves |= {(key, ranch.get_current_move(key).name) for key in deltas}
+        # A move that stays due can keep its lack of a handover.
+        ranch.reassigned_moves |= {
+            (key, move.name)
+            for key in deltas
+            if (move := ranch.get_current_move(key)) != before.get_current_move(key)
+        }
     ranch.changes[operation.label] = Change(
         len(ranch.changes),
         author,

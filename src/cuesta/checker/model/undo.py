@@ -7,7 +7,6 @@ from cuesta.checker.model.state import (
     Delta,
     RanchModel,
     RefusalError,
-    Timeline,
     UnspecifiedError,
     pair_plans,
 )
@@ -46,6 +45,16 @@ def undo_edit(ranch: RanchModel, undo: operations.UndoEdit) -> None:
 def undo_release(ranch: RanchModel, _: operations.UndoRelease) -> None:
     if not _list_releases(ranch):
         raise RefusalError("not_released")
+    _revert_releases(ranch)
+
+
+def copy_without_releases(ranch: RanchModel) -> RanchModel:
+    resumed = ranch.copy()
+    _revert_releases(resumed)
+    return resumed
+
+
+def _revert_releases(ranch: RanchModel) -> None:
     while releases := _list_releases(ranch):
         _revert_change(ranch, max(releases, key=lambda change: change.sequence))
 
@@ -84,7 +93,6 @@ def _revert_delta(ranch: RanchModel, key: str, change: Change) -> bool:
     live_moves = ranch.list_live_moves(key)
     if added and set(added).isdisjoint(live_moves):
         return False
-    _require_known_ends(ranch, key, dropped)
     ranch.drop_moves(key, added)
     used_times_s = {move.time_s for move in ranch.list_pending_moves(key)}
     ranch.add_moves(key, [move for move in dropped if move.time_s not in used_times_s])
@@ -93,12 +101,3 @@ def _revert_delta(ranch: RanchModel, key: str, change: Change) -> bool:
     if ranch.list_live_moves(key) == live_moves:
         ranch.timelines[key] = moves
     return ranch.timelines[key] != moves
-
-
-def _require_known_ends(ranch: RanchModel, key: str, moves: Timeline) -> None:
-    """The manual does not say which herd's move ends a pen that is restored after a change of herd."""
-    joined_s = max((each.joined_s for each in ranch.collars.values() if each.timeline_key == key), default=0)
-    times_s = [each.time_s for timeline in ranch.timelines.values() for each in timeline if each.is_scheduled]
-    for move in moves:
-        if move.ends_at_herd_move and any(move.time_s < time_s <= joined_s for time_s in times_s):
-            raise UnspecifiedError(f"move {move.name} may have ended before its collar changed herd")

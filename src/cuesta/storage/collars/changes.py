@@ -23,6 +23,7 @@ from cuesta.protocol.report import Containment
 from cuesta.storage.collars.collar_states import (
     AWAITS_REPORT,
     JOIN_CONTACTS,
+    RELEASE_VERSION,
     UNKNOWN_VERSION,
     CollarPlan,
     fetch_collar_plans,
@@ -46,10 +47,7 @@ _SELECT_COLLARS = f"""
             WHERE r.dev_eui = c.dev_eui AND version = confirmed_version LIMIT 1) AS is_confirmed_here,
         greatest(confirmed_version, stored_version, 1) <= (SELECT version_floor FROM installation)
             AS may_be_ahead_of_backup,
-        CASE WHEN retired_at IS NOT NULL AND desired_version > confirmed_version THEN (
-            SELECT version FROM versions v WHERE v.cohort_id = build_retired_cohort_id(c.dev_eui)
-                AND version = desired_version AND withdrawn_at = 'Infinity'
-        ) END AS release_version,
+        {RELEASE_VERSION} AS release_version,
         CASE WHEN {AWAITS_REPORT} THEN (
             SELECT counter_floor / 1e6::float8 FROM installation WHERE NOT has_uplink_orders
         ) END AS order_lost_at,

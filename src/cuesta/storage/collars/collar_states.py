@@ -57,6 +57,12 @@ FACT_COLUMNS = f"""
 """
 FACT_NAMES = ", ".join(CollarFacts._fields)
 
+# This is the version of the release that a retired collar `c` has yet to confirm, or NULL.
+RELEASE_VERSION = """CASE WHEN retired_at IS NOT NULL AND desired_version > confirmed_version THEN (
+    SELECT version FROM versions v WHERE v.cohort_id = build_retired_cohort_id(c.dev_eui)
+        AND version = desired_version AND withdrawn_at = 'Infinity'
+) END"""
+
 # Contacts are saved later than receipts, so the last one can still refer to the previous fence.
 IS_REPORT_CURRENT = "(reported_version >= confirmed_version OR reported_at > confirmed_at)"
 HAS_FIX_WHILE_UNFENCED = "position_at >= coalesce(unfenced_since, seen_at)"
@@ -215,6 +221,9 @@ async def sample_positions(
 
 
 async def find_ranch_ids(database: Database, dev_euis: Sequence[str]) -> dict[str, str]:
-    """Return the ranch of each active collar among `dev_euis`."""
-    query = "SELECT dev_eui, ranch_id FROM collars WHERE dev_eui = ANY ($1) AND retired_at IS NULL"
+    """Return the ranch of each of `dev_euis` that is active or awaits a release."""
+    query = f"""
+        SELECT dev_eui, ranch_id FROM collars c
+        WHERE dev_eui = ANY ($1) AND (retired_at IS NULL OR {RELEASE_VERSION} IS NOT NULL)
+    """
     return {row["dev_eui"]: row["ranch_id"] for row in await database.fetch(query, dev_euis)}

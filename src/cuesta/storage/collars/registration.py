@@ -19,8 +19,14 @@ from cuesta.storage.collars.rows import Registration as Registration
 from cuesta.storage.collars.rows import lock_rows, retire_row, upsert_rows
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.errors import ConflictError, InvalidInputError
-from cuesta.storage.plans.change_records import ChangeSummary, replace_collar_in_patches
+from cuesta.storage.plans.change_records import (
+    ChangeSummary,
+    remove_collar_from_patches,
+    replace_collar_in_patches,
+)
 from cuesta.storage.plans.loading import load_collar_plans
+from cuesta.storage.plans.regrouping import save_regrouping
+from cuesta.storage.plans.retired_collars import keep_release
 from cuesta.storage.plans.saving import save_change
 from cuesta.storage.plans.submissions import Outcome, Submission
 from cuesta.storage.ranches.transactions import LockedRanch
@@ -56,7 +62,7 @@ async def register_collars(
     await admit_keys(ranch, submission.author, registrations, key_consent)
     await upsert_rows(ranch, list(by_dev_eui.values()))
     details = ChangeSummary(dev_eui=min(herd_ids, default=""), created_count=len(herd_ids) - len(rows))
-    outcome = await save_change(ranch, submission, "registration", before, after, details)
+    outcome = await save_regrouping(ranch, submission, "registration", before, after, options, details)
     await update_periods(ranch, new_tags.keys() & rows.keys())
     return outcome
 
@@ -94,9 +100,9 @@ async def retire_collar(ranch: LockedRanch, submission: Submission, name: str) -
     dev_eui = await resolve_collar(ranch, name, include_retired=True)
     before = await load_collar_plans(ranch, [dev_eui])
     await retire_row(ranch, dev_eui)
-    return await save_change(
-        ranch, submission, "retirement", before, regrouping.remove_collar(before, dev_eui)
-    )
+    await remove_collar_from_patches(ranch, dev_eui)
+    after = await keep_release(ranch, before, regrouping.remove_collar(before, dev_eui), dev_eui)
+    return await save_change(ranch, submission, "retirement", before, after)
 
 
 async def replace_collar(
@@ -130,6 +136,7 @@ async def replace_collar(
         await upsert_rows(ranch, registrations)
         await retire_row(ranch, dev_eui, replaced_by=new_dev_eui)
         await replace_collar_in_patches(ranch, dev_eui, new_dev_eui)
+        after = await keep_release(ranch, before, after, dev_eui)
     outcome = await save_change(
         ranch, submission, "replacement", before, after, ChangeSummary(dev_eui=new_dev_eui)
     )

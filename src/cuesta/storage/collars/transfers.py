@@ -1,13 +1,14 @@
 """Moves a collar to another ranch. Its history stays with the former one."""
 
 from cuesta.domain import regrouping
-from cuesta.domain.regrouping import FenceRemovalError, Regrouping
+from cuesta.domain.regrouping import Regrouping
 from cuesta.storage.collars.contacts import erase_position
 from cuesta.storage.collars.ear_tags import check_ear_tags, resolve_collar
 from cuesta.storage.collars.rows import Registration, lock_rows, retire_row, upsert_rows
 from cuesta.storage.errors import ConflictError
-from cuesta.storage.plans.change_records import ChangeSummary
+from cuesta.storage.plans.change_records import ChangeSummary, remove_collar_from_patches
 from cuesta.storage.plans.loading import load_collar_plans
+from cuesta.storage.plans.regrouping import check_fence_removal
 from cuesta.storage.plans.saving import save_change
 from cuesta.storage.plans.submissions import Outcome, Submission, claim_submission, find_outcome
 from cuesta.storage.ranches.transactions import LockedRanch
@@ -36,9 +37,8 @@ async def transfer_collar(
         before = await load_collar_plans(new_ranch, [], [herd_id])
         after = regrouping.add_collars(before, {dev_eui: highest_version})
         after = regrouping.join_herds(after, {dev_eui: herd_id}, options)
-    loses_fence = regrouping.has_due_fence(former, dev_eui) and not regrouping.has_due_fence(after, dev_eui)
-    if loses_fence and not options.confirm_fence_removal:
-        raise FenceRemovalError(herd_id, 1)
+    await check_fence_removal(ranch, former, new_ranch, after, options)
+    await remove_collar_from_patches(ranch, dev_eui)
     remaining = regrouping.remove_collar(former, dev_eui)
     details = ChangeSummary(dev_eui=dev_eui)
     departure = Submission(submission.author, submission.idempotency_key)

@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from cuesta.domain.change_sets import ChangeKind, ChangeSet
 from cuesta.domain.patches import Patch
+from cuesta.domain.regrouping import regroup_patch
 from cuesta.risk.warnings import RiskWarning
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import ConflictError, NotFoundError
@@ -101,6 +102,8 @@ async def list_changes(
 
 async def fetch_patches(ranch: RanchSnapshot, change_ids: Collection[str]) -> dict[str, Patch]:
     """Return the patch of each of `change_ids` that can be undone."""
+    if not change_ids:
+        return {}
     rows = await ranch.connection.fetch(
         "SELECT change_id, patch::text FROM changes WHERE ranch_id = $1 AND change_id = ANY ($2)",
         ranch.ranch_id,
@@ -120,6 +123,34 @@ async def replace_collar_in_patches(ranch: LockedRanch, dev_eui: str, new_dev_eu
         f'"{dev_eui}"',
         f'"{new_dev_eui}"',
     )
+
+
+async def remove_collar_from_patches(ranch: LockedRanch, dev_eui: str) -> None:
+    """Make undo ignore the earlier changes of a collar that leaves service."""
+    await ranch.connection.execute(
+        """
+        UPDATE changes SET patch = replace(patch::text, $2, '""')::json
+        WHERE ranch_id = $1 AND strpos(patch::text, $2) > 0
+        """,
+        ranch.ranch_id,
+        f'"{dev_eui}"',
+    )
+
+
+async def regroup_collars_in_patches(ranch: LockedRanch, dev_euis: frozenset[str]) -> None:
+    """Make the individual moves that undo restores for `dev_euis` follow the herds that they now join."""
+    if not dev_euis:
+        return
+    rows = await ranch.connection.fetch(
+        "SELECT change_id, patch::text FROM changes WHERE ranch_id = $1 AND patch::text LIKE '%ends_after%'",
+        ranch.ranch_id,
+    )
+    updates = []
+    for change_id, text in rows:
+        patch = _decode_patch(text)
+        if (regrouped := regroup_patch(patch, dev_euis, ranch.plan_time)) != patch:
+            updates.append((change_id, regrouped))
+    await ranch.connection.executemany("UPDATE changes SET patch = $2 WHERE change_id = $1", updates)
 
 
 async def fetch_last_changes(ranch: RanchSnapshot, herd_keys: Collection[str]) -> dict[str, ChangeHeader]:
@@ -142,8 +173,8 @@ async def fetch_change_headers(ranch: RanchSnapshot, change_ids: Collection[str]
     return [ChangeHeader(*row) for row in rows]
 
 
-async def find_change_to_undo(ranch: RanchSnapshot, herd_key: str) -> str | None:
-    """Return the id of the herd's latest undoable change that neither is undone nor undoes another."""
+async def list_changes_to_undo(ranch: RanchSnapshot, herd_key: str) -> list[str]:
+    """Return the ids of the herd's undoable changes that are neither undone nor undos, the latest first."""
     rows = await ranch.connection.fetch(
         """
         SELECT change_id, reverted_change_ids FROM changes
@@ -153,13 +184,14 @@ async def find_change_to_undo(ranch: RanchSnapshot, herd_key: str) -> str | None
         herd_key,
     )
     undone_ids = set()
+    change_ids = []
     for change_id, reverted_change_ids in rows:
         if change_id in undone_ids:
             continue
         if not reverted_change_ids:
-            return str(change_id)
+            change_ids.append(change_id)
         undone_ids.update(reverted_change_ids)
-    return None
+    return change_ids
 
 
 async def build_conflict(

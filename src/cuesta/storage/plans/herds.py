@@ -7,6 +7,7 @@ from cuesta.domain.regrouping import Regrouping
 from cuesta.storage.collars.ear_tags import resolve_collars
 from cuesta.storage.collars.periods import update_periods
 from cuesta.storage.plans.loading import load_collar_plans, load_plans
+from cuesta.storage.plans.regrouping import save_regrouping
 from cuesta.storage.plans.saving import save_change
 from cuesta.storage.plans.submissions import Outcome, Submission
 from cuesta.storage.ranches.transactions import LockedRanch
@@ -18,7 +19,7 @@ async def create_herd(
     dev_euis = await resolve_collars(ranch, names)
     before = await load_collar_plans(ranch, dev_euis, [herd_id, options.copy_plan_from])
     after = regrouping.create_herd(before, herd_id, dev_euis, options)
-    return await save_change(ranch, submission, "herd_creation", before, after)
+    return await save_regrouping(ranch, submission, "herd_creation", before, after, options)
 
 
 async def join_herd(
@@ -27,15 +28,15 @@ async def join_herd(
     dev_euis = await resolve_collars(ranch, names)
     before = await load_collar_plans(ranch, dev_euis, [herd_id])
     after = regrouping.join_herds(before, dict.fromkeys(dev_euis, before.get_herd(herd_id).herd_id), options)
-    return await save_change(ranch, submission, "regrouping", before, after)
+    return await save_regrouping(ranch, submission, "regrouping", before, after, options)
 
 
 async def merge_herds(
     ranch: LockedRanch, submission: Submission, herd_id: str, source_ids: Collection[str], options: Regrouping
 ) -> Outcome:
     before = await load_plans(ranch, [herd_id, *source_ids])
-    after = regrouping.merge_herds(before, herd_id, set(source_ids), options)
-    return await save_change(ranch, submission, "merge", before, after)
+    after = regrouping.merge_herds(before, herd_id, set(source_ids))
+    return await save_regrouping(ranch, submission, "merge", before, after, options)
 
 
 async def rename_herd(ranch: LockedRanch, submission: Submission, herd_id: str, new_herd_id: str) -> Outcome:

@@ -4,10 +4,11 @@ It has no cohort. Its version of a release is a row of `versions` whose cohort i
 """
 
 from collections.abc import Sequence
+from dataclasses import replace
 from math import inf
 
 from cuesta.domain.change_sets import ChangeKind
-from cuesta.domain.reverting import find_release_id
+from cuesta.domain.reverting import find_release_id, find_release_move
 from cuesta.domain.state import PlanState
 from cuesta.risk.warnings import Finding, Risk
 from cuesta.storage.edits.edit_records import Edit
@@ -21,7 +22,8 @@ _LOCK_COLLARS = "SELECT FROM collars WHERE ranch_id = $1 ORDER BY dev_eui FOR NO
 _ASSIGN_RELEASE = """
     WITH released AS (
         UPDATE collars c SET desired_version = $2, revision = $3
-        WHERE ranch_id = $1 AND retired_at IS NOT NULL AND desired_version > 0 AND NOT (
+        WHERE ranch_id = $1 AND retired_at IS NOT NULL AND desired_version > 0
+        AND (dev_eui = $6 OR $6 IS NULL) AND NOT (
             confirmed_version = desired_version AND EXISTS (
                 SELECT FROM versions v JOIN edits USING (edit_id)
                 WHERE v.ranch_id = $1 AND v.version = confirmed_version AND fence = ''
@@ -62,11 +64,33 @@ async def update_retired_collars(
     return []
 
 
+async def keep_release(ranch: LockedRanch, before: PlanState, after: PlanState, dev_eui: str) -> PlanState:
+    """Assign an unconfirmed release again to a collar that was just retired, and count that version."""
+    cohorts, _ = before.partition_cohorts({dev_eui})
+    release = find_release_move(await load_plans(ranch, with_collars=False))
+    if not (cohorts and release.release_id):
+        return after
+    is_due = before.list_steps(cohorts[0])[0].move.release_id
+    release_version = cohorts[0].schedule.versions[0] if is_due else release.key
+    query = "SELECT confirmed_version FROM collars WHERE dev_eui = $1"
+    if await ranch.connection.fetchval(query, dev_eui) >= release_version:
+        return after
+    version = after.last_version + 1
+    await _assign_release(ranch, version, release.edit_id, dev_eui)
+    return replace(after, last_version=version)
+
+
+async def _assign_release(ranch: LockedRanch, version: int, edit_id: str, dev_eui: str | None) -> list[str]:
+    """Return the collars that get the release: `dev_eui`, or all retired ones that can have a fence."""
+    dev_euis: list[str] = await ranch.connection.fetchval(
+        _ASSIGN_RELEASE, ranch.ranch_id, version, ranch.revision, edit_id, ranch.plan_time, dev_eui
+    )
+    return dev_euis
+
+
 async def _release_collars(ranch: LockedRanch, release: Edit) -> list[Finding]:
     await ranch.connection.execute(_LOCK_COLLARS, ranch.ranch_id)
-    dev_euis = await ranch.connection.fetchval(
-        _ASSIGN_RELEASE, ranch.ranch_id, release.version, ranch.revision, release.edit_id, ranch.plan_time
-    )
+    dev_euis = await _assign_release(ranch, release.version, release.edit_id, None)
     return (
         [Finding(Risk("releases_retired_collars", "note"), None, None, frozenset(dev_euis))]
         if dev_euis

@@ -16,10 +16,11 @@ from cuesta.storage.plans.change_records import (
     fetch_change,
     fetch_change_headers,
     fetch_patches,
-    find_change_to_undo,
+    list_changes_to_undo,
 )
 from cuesta.storage.plans.editing import check_herd_version
 from cuesta.storage.plans.loading import load_collar_plans, load_plans
+from cuesta.storage.plans.restating import restate_due_fences
 from cuesta.storage.plans.saving import save_change
 from cuesta.storage.plans.submissions import Outcome, Submission
 from cuesta.storage.ranches.transactions import LockedRanch
@@ -30,7 +31,7 @@ async def cancel_edit(
 ) -> Outcome:
     edit, before = await _load_edit(ranch, edit_id, expected_version)
     draft = EditDraft(kind="cancellation", urgent=edit.urgent, reverted_edit_id=edit_id)
-    after = reverting.restate_due_fences(before, reverting.cancel_move(before, edit_id), draft)
+    after = await restate_due_fences(ranch, before, reverting.cancel_move(before, edit_id), draft)
     return await save_change(ranch, submission, "cancellation", before, after)
 
 
@@ -38,7 +39,7 @@ async def rejoin_herds(ranch: LockedRanch, submission: Submission, names: list[s
     dev_euis = await resolve_collars(ranch, names)
     before = await load_collar_plans(ranch, dev_euis)
     after = reverting.rejoin_herds(before, dev_euis)
-    after = reverting.restate_due_fences(before, after, EditDraft(kind="rejoin"))
+    after = await restate_due_fences(ranch, before, after, EditDraft(kind="rejoin"))
     return await save_change(ranch, submission, "rejoin", before, after)
 
 
@@ -81,10 +82,13 @@ async def undo_change(
 
 
 async def undo_herd_change(ranch: LockedRanch, submission: Submission, herd_id: str) -> Outcome:
-    herd = (await load_plans(ranch, [herd_id], with_collars=False)).get_herd(herd_id)
-    if (change_id := await find_change_to_undo(ranch, herd.key)) is None:
-        raise ConflictError(f"herd {herd_id!r} has no change to undo", "nothing_to_undo")
-    return await undo_change(ranch, submission, change_id, [herd_id])
+    """Undo the herd's latest change that still applies to it."""
+    plans = await load_plans(ranch, [herd_id])
+    for change_id in await list_changes_to_undo(ranch, plans.get_herd(herd_id).key):
+        patch = (await fetch_patches(ranch, [change_id]))[change_id]
+        if reverting.is_revertible(plans, patch):
+            return await undo_change(ranch, submission, change_id, [herd_id])
+    raise ConflictError(f"herd {herd_id!r} has no change to undo", "nothing_to_undo")
 
 
 async def undo_release(ranch: LockedRanch, submission: Submission) -> Outcome:
@@ -141,5 +145,5 @@ async def _save_undo(
     reverted_ids: Collection[str],
 ) -> Outcome:
     details = ChangeSummary(reverted_changes=await fetch_change_headers(ranch, reverted_ids))
-    after = reverting.restate_due_fences(before, after, draft)
+    after = await restate_due_fences(ranch, before, after, draft)
     return await save_change(ranch, submission, "undo", before, after, details)

@@ -2,13 +2,13 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence, Set
-from contextlib import suppress
 from dataclasses import replace
 from typing import NamedTuple
 
 from cuesta.domain.holdings import HoldingGroup, Holdings
-from cuesta.domain.reverting import HistoryUnavailableError, list_release_ids, list_suspended_moves
+from cuesta.domain.reverting import list_release_ids
 from cuesta.domain.state import PlanState
+from cuesta.domain.suspensions import list_forfeited_moves, list_suspended_moves
 from cuesta.domain.timelines import Move, list_live_moves
 from cuesta.risk.assessment import assess_change, assess_features, assess_plans
 from cuesta.risk.inputs import Circumstances, MapFeature, RanchMap
@@ -89,18 +89,19 @@ async def _load_circumstances(
     ranch: RanchSnapshot, states: Sequence[PlanState], new_edits: Iterable[Edit], holdings: Holdings
 ) -> Circumstances:
     """The first of `states` is the stored one."""
-    suspended_moves: dict[str, list[Move]] = {}
-    if release_ids := list_release_ids(states[0]):
-        with suppress(HistoryUnavailableError):
-            suspended_moves = list_suspended_moves(states[0], await fetch_patches(ranch, release_ids))
+    patches = await fetch_patches(ranch, list_release_ids(states[0]))
+    suspended_moves = list_suspended_moves(states[0], patches)
+    forfeited_moves = list(list_forfeited_moves(states[0], states[-1], patches))
     contents = {edit.edit_id: convert_edit(edit) for edit in new_edits}
     edit_ids = {move.edit_id for plans in states for move in _list_moves(plans)}
     edit_ids.update(move.edit_id for moves in suspended_moves.values() for move in moves)
+    edit_ids.update(each.move.edit_id for each in forfeited_moves)
     contents |= await fetch_contents(ranch.connection, edit_ids - contents.keys())
     return Circumstances(
         contents=contents,
         holdings=holdings,
         suspended_moves=suspended_moves,
+        forfeited_moves=forfeited_moves,
         uncertain_dev_euis=await _find_uncertain_collars(ranch, holdings.groups),
     )
 

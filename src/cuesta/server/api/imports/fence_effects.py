@@ -52,6 +52,9 @@ def _add_row_notes(rows: Sequence[CollarRow], summary: ChangeSummary) -> None:
             notes |= dict.fromkeys(change.dev_euis, create_note("fence_changed", message, name=name))
         elif change.before.fence_digest:
             notes |= dict.fromkeys(change.dev_euis, FENCE_REMOVED)
+    for warning in summary.warnings:
+        if warning.code == "fence_removed" and warning.parameters.get("is_suspended"):
+            notes |= dict.fromkeys(warning.dev_euis, FENCE_REMOVED)
     for row in rows:
         if not row.is_left_out and row.dev_eui in notes:
             row.notes += (notes[row.dev_eui],)

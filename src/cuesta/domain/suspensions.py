@@ -1,0 +1,81 @@
+"""What the undo of an emergency release would bring back."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from typing import NamedTuple
+
+from msgspec import structs
+
+from cuesta.domain.patches import Patch
+from cuesta.domain.regrouping import list_regrouped_collars
+from cuesta.domain.reverting import HistoryUnavailableError, revert_releases
+from cuesta.domain.state import Cohort, PlanState
+from cuesta.domain.timelines import Move, list_live_moves, list_pending_moves, sort_moves
+
+
+class ForfeitedMove(NamedTuple):
+    """A suspended move that will not resume for `dev_euis`, because they leave the herd `herd_id`."""
+
+    herd_id: str
+    dev_euis: frozenset[str]
+    move: Move
+    removes_fence: bool  # The undo of the release would have given them a fence, and now gives them none.
+
+
+def resume_plans(state: PlanState, patches: Mapping[str, Patch]) -> PlanState:
+    """Return the plans after an undo of the releases, or `state` if data retention prevents that undo."""
+    try:
+        return revert_releases(state, patches)
+    except HistoryUnavailableError:
+        return state
+
+
+def list_suspended_moves(state: PlanState, patches: Mapping[str, Patch]) -> dict[str, list[Move]]:
+    """Return, by herd key, the pending moves and the pens that `resume_plans` brings back."""
+    resumed = resume_plans(state, patches)
+    if resumed is state:
+        return {}
+
+    def list_moves(plans: PlanState, herd_key: str) -> Iterator[Move]:
+        yield from list_pending_moves(plans.herds[herd_key].moves, plans.now)
+        for cohort in plans.cohorts:
+            if cohort.herd_key == herd_key:
+                yield from list_live_moves(cohort.individual_moves, plans.now)
+
+    return {
+        key: _subtract_moves(resumed, list_moves(resumed, key), list_moves(state, key)) for key in state.herds
+    }
+
+
+def list_forfeited_moves(
+    before: PlanState, after: PlanState, patches: Mapping[str, Patch]
+) -> Iterator[ForfeitedMove]:
+    if not (patches and (dev_euis := list_regrouped_collars(before, after))):
+        return
+    resumed_before, resumed_after = resume_plans(before, patches), resume_plans(after, patches)
+    for cohort in resumed_after.partition_cohorts(dev_euis)[0]:
+        kept_moves = _list_moves(resumed_after, cohort)
+        # The change set reports the loss of a move that is not suspended.
+        excluded = [*kept_moves, *_list_moves(before, before.get_origin(cohort))]
+        for origin in resumed_before.partition_cohorts(cohort.dev_euis)[0]:
+            moves = _list_moves(resumed_before, origin)
+            removes_fence = bool(moves[0].fence_digest) and not kept_moves[0].fence_digest
+            herd_id = before.get_herd_of(origin).herd_id
+            for move in _subtract_moves(resumed_before, moves, excluded):
+                yield ForfeitedMove(
+                    herd_id, origin.dev_euis, move, removes_fence and move.key == moves[0].key
+                )
+
+
+def _list_moves(plans: PlanState, cohort: Cohort) -> list[Move]:
+    return [step.move for step in plans.list_steps(cohort)]
+
+
+def _subtract_moves(resumed: PlanState, moves: Iterable[Move], excluded: Iterable[Move]) -> list[Move]:
+    """Return `moves` without `excluded`. Each names a saved edit instead of its unsaved copy in `resumed`."""
+    excluded_keys = {0, *(move.key for move in excluded)}
+    source_edit_ids = {copy.edit_id: copy.source_edit_id for copy in resumed.edit_copies}
+    return [
+        structs.replace(move, edit_id=source_edit_ids.get(move.edit_id, move.edit_id))
+        for move in sort_moves({move.key: move for move in moves}.values())
+        if move.key not in excluded_keys
+    ]

@@ -1,0 +1,131 @@
+"""Collars that change their herd, animal or ranch between a change and its undo."""
+
+from importlib.resources import files
+
+import pytest
+
+from cuesta.storage.collars.collar_states import find_ranch_ids
+from tests.support.api import HERD_ID, allocate_dev_euis, expect_refusal
+from tests.support.plans import list_names
+from tests.support.risks import list_codes
+
+
+def find_warning(result, code):
+    [warning] = [each for each in result["warnings"] if each["code"] == code]
+    return warning
+
+
+@pytest.mark.parametrize("operation", ["merge", "join", "update"])
+async def test_loss_of_a_suspended_fence_needs_confirmation_and_is_named(farmer, collars, operation):
+    await farmer.post("/release")
+    await farmer.post("/herds", {"id": "evacuated"})
+    method, path, body = {
+        "merge": ("POST", "/herds/evacuated/merge", {"herd_ids": [HERD_ID]}),
+        "join": ("POST", "/herds/evacuated/collars", {"dev_euis": collars}),
+        "update": ("PATCH", f"/collars/{collars[0]}", {"herd_id": "evacuated"}),
+    }[operation]
+    await farmer.send(method, path, body, refusal="fence_removal")
+    result = await farmer.send(method, path, body | {"confirm_fence_removal": True})
+    assert list_names(find_warning(result, "drops_suspended_moves")["moves"]) == ["A"]
+
+
+async def test_import_needs_confirmation_to_remove_a_suspended_fence(farmer, collars):
+    await farmer.post("/release")
+    await farmer.post("/herds", {"id": "evacuated"})
+    content = f"dev_eui,herd\n{collars[0]},evacuated\n".encode()
+    preview = await farmer.ranch.client.import_collars(content, dry_run=True)
+    with expect_refusal(409, "fence_removal"):
+        await farmer.ranch.client.import_collars(content, expected_changes=preview.digest)
+
+
+async def test_joining_a_fenced_herd_names_the_suspended_pen(farmer, collars):
+    await farmer.post("/herds", {"id": "cows", "dev_euis": collars[2:]})
+    await farmer.move("Pen", collars[:1])
+    await farmer.post("/release")
+    await farmer.move("B", "cows")
+    result = await farmer.send("PATCH", f"/collars/{collars[0]}", {"herd_id": "cows"})
+    warning = find_warning(result, "drops_suspended_moves")
+    assert (list_names(warning["moves"]), warning["dev_euis"]) == (["Pen"], collars[:1])
+
+
+async def test_merge_of_released_herds_with_one_plan_loses_nothing(farmer, collars):
+    await farmer.move("B", day=1)
+    await farmer.post("/herds", {"id": "cows", "dev_euis": collars[2:]})
+    await farmer.move("Pen", collars[:1], scheduled_moves="cancel")
+    await farmer.post("/release")
+    assert list_codes(await farmer.post("/herds/cows/merge", {"herd_ids": [HERD_ID]})) == []
+    await farmer.post("/release/undo")
+    assert await farmer.deliver() == ["Pen", "A", "A"]
+
+
+async def test_suspended_pen_ends_only_at_a_move_after_the_change_of_herd(farmer, collars):
+    await farmer.post("/herds", {"id": "cows", "dev_euis": collars[2:]})
+    await farmer.move("B", day=5)
+    await farmer.move("C", "cows", day=1)
+    await farmer.move("D", "cows", day=3)
+    await farmer.move("Pen", collars[:1], scheduled_moves="keep")
+    await farmer.post("/release")
+    farmer.set_day(2)
+    await farmer.send("PATCH", f"/collars/{collars[0]}", {"herd_id": "cows"})
+    await farmer.post("/release/undo")
+    assert await farmer.deliver() == ["Pen", "A", "C"]
+    farmer.set_day(3)
+    assert await farmer.deliver() == ["D", "A", "D"]
+
+
+@pytest.mark.parametrize("path", ["/release", "/rejoin"])
+async def test_undo_gives_a_reused_collar_no_former_pen(farmer, collars, path):
+    await farmer.move("Pen", collars[:2])
+    change = (await farmer.post(path, {"dev_euis": collars[:2]} if path == "/rejoin" else None))["changes"]
+    await farmer.send("DELETE", f"/collars/{collars[0]}")
+    await farmer.post(
+        "/collars", {"collars": [{"dev_eui": collars[0], "herd_id": HERD_ID, "animal_id": "Y"}]}
+    )
+    await farmer.post(f"/changes/{change['id']}/undo")
+    assert await farmer.deliver() == ["A", "Pen", "A"]
+
+
+async def test_migration_removes_the_pen_that_an_earlier_release_left_to_a_retired_collar(farmer, collars):
+    await farmer.move("Pen", collars[:2])
+    change_id = (await farmer.post("/release"))["changes"]["id"]
+    database = farmer.ranch.database
+    [(patch,)] = await database.fetch("SELECT patch::text FROM changes WHERE change_id = $1", change_id)
+    farmer.set_day(1)
+    await farmer.send("DELETE", f"/collars/{collars[0]}")
+    await farmer.post(
+        "/collars", {"collars": [{"dev_eui": collars[0], "herd_id": HERD_ID, "animal_id": "Y"}]}
+    )
+    migration = files("cuesta.storage") / "migrations/0060_patches_of_former_collars.sql"
+    async with database.write() as connection:
+        await connection.execute(
+            "UPDATE changes SET patch = $2::text::json WHERE change_id = $1", change_id, patch
+        )
+        await connection.execute(migration.read_text())
+    await farmer.post("/release/undo")
+    assert await farmer.deliver() == ["A", "Pen", "A"]
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+@pytest.mark.parametrize("is_replaced", [False, True])
+async def test_retirement_keeps_an_undelivered_release(farmer, collars, is_replaced, is_undone):
+    await farmer.post("/release")
+    await farmer.move("B", day=1)
+    if is_replaced:
+        await farmer.post(f"/collars/{collars[0]}/replace", {"dev_eui": allocate_dev_euis(1)[0]})
+    else:
+        await farmer.send("DELETE", f"/collars/{collars[0]}")
+    if is_undone:
+        await farmer.post("/release/undo")
+    await farmer.deliver()
+    device = farmer.devices[collars[0]]
+    assert (bool(device.active.fence.rings), device.stored.version) == (is_undone, 0)
+
+
+async def test_directory_has_a_retired_collar_only_while_it_awaits_a_release(farmer, collars):
+    database = farmer.ranch.database
+    await farmer.send("DELETE", f"/collars/{collars[0]}")
+    assert await find_ranch_ids(database, collars[:1]) == {}
+    await farmer.post("/release")
+    assert await find_ranch_ids(database, collars[:1]) == {collars[0]: farmer.ranch.id}
+    await farmer.deliver()
+    assert await find_ranch_ids(database, collars[:1]) == {}
