@@ -27,8 +27,10 @@ lint: install
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
+# The reproductions wait for most of their time, so twice as many run at once.
 test: lint
-	$(BIN)/pytest --numprocesses $(TEST_PROCESS_COUNT) --dist loadfile --no-loadscope-reorder
+	$(BIN)/pytest --numprocesses $(TEST_PROCESS_COUNT) --dist loadfile --no-loadscope-reorder --ignore tests/reproductions
+	$(BIN)/pytest --numprocesses $$((2 * $(TEST_PROCESS_COUNT))) --dist worksteal tests/reproductions
 
 # Run after changing the dependencies in pyproject.toml. LOCK_FLAGS=--upgrade also raises the pinned versions.
 lock:

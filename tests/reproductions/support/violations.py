@@ -19,9 +19,12 @@ def assert_no_violations(violations):
         raise ViolationError("\n".join(descriptions))
 
 
-def mark_open_bug(reason, depends_on_timing=False):
+def mark_open_bug(depends_on_timing=False):
     return pytest.mark.xfail(
-        not IS_CONTROL, reason=reason, raises=ViolationError, strict=not depends_on_timing
+        not IS_CONTROL,
+        reason="a known issue in README.md",
+        raises=ViolationError,
+        strict=not depends_on_timing,
     )
 
 
