@@ -14,7 +14,7 @@ from tests.reproductions.support.commands import run_command, write_file
 from tests.reproductions.support.ranch_actions import create_fenced_ranch
 from tests.reproductions.support.responses import list_warning_codes
 from tests.reproductions.support.shapes import build_line, build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -56,6 +56,5 @@ def find_violations(cluster):
             )
 
 
-@mark_open_bug()
 def test_save_overwrites_renamed_feature(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -2,6 +2,7 @@
 
 import hashlib
 import re
+from collections.abc import Container
 from typing import Literal
 
 from pydantic import Field
@@ -20,11 +21,15 @@ COLLECTION_PATHS: dict[FeatureKind, str] = {
 }
 
 
-def derive_feature_id(name: str) -> str:
-    """Return a readable id that is the same for equal names and differs for different ones."""
+def derive_feature_id(name: str, used_ids: Container[str]) -> str:
+    """Return a readable id for a new feature. A renamed feature still uses the id of its former name."""
     slug = "-".join(re.findall(r"[a-z0-9]+", name.lower()))
-    digest = hashlib.sha256(name.encode()).hexdigest()[:8]
-    return f"{slug[: MAX_ID_LENGTH - len(digest) - 1]}-{digest}".removeprefix("-")
+    while True:
+        digest = hashlib.sha256(name.encode()).hexdigest()[:8]
+        feature_id = f"{slug[: MAX_ID_LENGTH - len(digest) - 1]}-{digest}".removeprefix("-")
+        if feature_id not in used_ids:
+            return feature_id
+        name += " "
 
 
 class FeatureRequest(RequestModel):

@@ -1,5 +1,6 @@
 """``cuesta paddocks``, ``cuesta hazards`` and ``cuesta water-points``."""
 
+from collections.abc import Sequence
 from difflib import get_close_matches
 from pathlib import Path
 from typing import Annotated
@@ -28,18 +29,29 @@ _COLUMNS: Columns[Feature] = {
 _EXPORT_FORMATS: dict[str, ExportFormat] = {".geojson": "geojson", ".json": "geojson", ".kml": "kml"}
 
 
-async def find_feature(ranch: RanchClient, kind: FeatureKind, name: str) -> Feature | None:
+def _find_feature(features: Sequence[Feature], name: str) -> Feature | None:
     """Return the feature with the name or the id ``name``."""
-    matches = [feature async for feature in ranch.list_features(kind) if name in (feature.name, feature.id)]
+    matches = [feature for feature in features if name in (feature.name, feature.id)]
     if len(matches) > 1:
         raise CommandError(f"{name!r} matches several ids: {', '.join(feature.id for feature in matches)}")
     return matches[0] if matches else None
 
 
+def _select_replaced_feature(features: Sequence[Feature], name: str) -> Feature | None:
+    """An id can be a feature's former name, so it selects only among features that share a name."""
+    feature = _find_feature(features, name)
+    if feature and feature.name != name and sum(each.name == feature.name for each in features) == 1:
+        raise CommandError(
+            f"{name!r} is the id of {feature.name!r}; give that name to replace it, or choose another name"
+        )
+    return feature
+
+
 async def get_feature_id(ranch: RanchClient, kind: FeatureKind, name: str) -> str:
-    if feature := await find_feature(ranch, kind, name):
+    features = [each async for each in ranch.list_features(kind)]
+    if feature := _find_feature(features, name):
         return feature.id
-    names = {each.name.casefold(): each.name async for each in ranch.list_features(kind)}
+    names = {each.name.casefold(): each.name for each in features}
     closest = ", ".join(repr(names[each]) for each in get_close_matches(name.casefold(), names, cutoff=0))
     message = f"the ranch has no {kind.replace('_', ' ')} named {name!r}"
     raise CommandError(f"{message}; the closest names: {closest}" if closest else message)
@@ -63,10 +75,16 @@ def _create_app(kind: FeatureKind) -> typer.Typer:
         dry_run: DryRunOption = False,
         yes: YesOption = False,
     ) -> None:
-        request = FeatureRequest(name=name, geometry=read_geometry(file))
-        ranch = await session.select_ranch()
-        existing = await find_feature(ranch, kind, name)
-        feature_id = existing.id if existing else derive_feature_id(name)
+        geometry = read_geometry(file)
+        features = [each async for each in (await session.select_ranch()).list_features(kind)]
+        if existing := _select_replaced_feature(features, name):
+            feature_id = existing.id
+            request = FeatureRequest(
+                name=existing.name, geometry=geometry, expected_revision=existing.revision
+            )
+        else:
+            request = FeatureRequest(name=name, geometry=geometry)
+            feature_id = derive_feature_id(name, {each.id for each in features})
         await run_change(
             session,
             lambda operations: operations.put_feature(kind, feature_id, request),

@@ -136,14 +136,10 @@ def _build_result(file: MapFile, saved: Sequence[FeatureRecord]) -> ImportResult
 
 
 def _assign_ids(items: Sequence[MapItem], used_ids: set[str]) -> None:
-    """A renamed feature keeps the id of its former name, so a derived id may be in use."""
     for item in items:
-        seed = item.name
-        while item.id is None:
-            if (feature_id := derive_feature_id(seed)) not in used_ids:
-                item.id = feature_id
-                used_ids.add(feature_id)
-            seed += " "
+        if item.id is None:
+            item.id = derive_feature_id(item.name, used_ids)
+            used_ids.add(item.id)
 
 
 def _check_approval(items: Sequence[MapItem], options: MapImportOptions) -> None:
