@@ -15,7 +15,7 @@ import math
 from tests.reproductions.support.commands import run_command, write_file
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 CRS_NAME = "urn:ogc:def:crs:OGC:1.3:CRS84" if IS_CONTROL else "urn:ogc:def:crs:EPSG::4230"
 
@@ -61,6 +61,5 @@ def find_violations(cluster):
             )
 
 
-@mark_open_bug()
 def test_geometry_file_ignores_crs(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

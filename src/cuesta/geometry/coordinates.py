@@ -5,12 +5,15 @@ Longitudes are made continuous, so a ring across the antimeridian has values bey
 """
 
 import math
+import re
 from collections.abc import Sequence
 
 import numpy as np
 
 from cuesta.geometry.errors import InputError, prefix_errors, quote_value
 from cuesta.geometry.projection import Coordinates, Position, unwrap_longitudes
+
+_WGS84_NAME = re.compile(r"CRS84$|EPSG\b.*\b4326$", re.IGNORECASE)
 
 
 def get_ring_name(ring_index: int) -> str:
@@ -25,6 +28,16 @@ def require_array(value: object, name: str) -> Sequence[object]:
     return value
 
 
+def get_crs_name(document: object) -> str | None:
+    """Return the name in the `crs` member, which GeoJSON had before RFC 7946."""
+    match document:
+        case {"crs": {"properties": {"name": str(name)}} | str(name)}:
+            return name
+        case {"crs": crs} if crs is not None:
+            raise InputError("unknown_crs", "the crs member must give an EPSG code in properties.name")
+    return None
+
+
 def split_geometry(geometry: object, allowed_types: Sequence[str]) -> tuple[str, Sequence[object]]:
     """Return the `type` and `coordinates` members of a GeoJSON geometry."""
     expected = " or ".join(allowed_types)
@@ -37,6 +50,11 @@ def split_geometry(geometry: object, allowed_types: Sequence[str]) -> tuple[str,
         raise InputError(
             "wrong_geometry_type", f"geometry type must be {expected}, not {quote_value(geometry_type)}"
         )
+    if (crs_name := get_crs_name(geometry)) is not None and not _WGS84_NAME.search(crs_name):
+        message = (
+            f"the crs member names {quote_value(crs_name)}; convert the geometry to WGS 84, or import it"
+        )
+        raise InputError("unknown_crs", message)
     return str(geometry_type), require_array(geometry.get("coordinates"), "coordinates")
 
 

@@ -6,6 +6,7 @@ from typing import Any
 from pydantic_core import from_json
 
 from cuesta.cli.common.errors import CommandError
+from cuesta.cli.common.output import print_warning
 from cuesta.schema.base import MAX_UPLOAD_BYTES
 
 
@@ -28,13 +29,26 @@ def read_json_object(path: Path) -> dict[str, Any]:
 
 
 def read_geometry(path: Path) -> dict[str, Any]:
-    """Read a GeoJSON geometry, which drawing tools wrap in a Feature or a FeatureCollection."""
-    match document := read_json_object(path):
-        case {"geometry": dict(geometry)} | {"features": [{"geometry": dict(geometry)}]}:
-            return geometry
-        case {"features": list(features)} if len(features) != 1:
-            raise CommandError(f"{path} has {len(features)} features; expected one")
-    return document
+    """Return the only geometry of a GeoJSON file in WGS 84, as an import would read it."""
+    # Loading PROJ would slow down the start of every command.
+    from cuesta.geometry.errors import InputError
+    from cuesta.geometry.files.maps.features import Reading
+    from cuesta.geometry.files.maps.geojson_reader import read_document_features
+    from cuesta.geometry.files.tables.columns import ColumnSelection
+
+    reading = Reading(ColumnSelection({}))
+    try:
+        features = list(read_document_features(read_json_object(path), reading))
+    except InputError as error:
+        raise CommandError(f"{path}: {error}") from None
+    if len(features) != 1:
+        raise CommandError(f"{path} has {len(features)} features; expected one")
+    [feature] = features
+    if feature.error or not isinstance(feature.geometry, dict):
+        raise CommandError(f"{path}: {feature.error or 'the feature has no geometry'}")
+    for note in reading.notes:
+        print_warning(note.message)
+    return feature.geometry
 
 
 def write_output(path: Path, content: bytes, *, is_secret: bool = False) -> None:

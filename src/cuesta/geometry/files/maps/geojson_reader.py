@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from pyproj import Transformer
 
+from cuesta.geometry.coordinates import get_crs_name
 from cuesta.geometry.errors import InputError
 from cuesta.geometry.files.maps.features import Feature, Reading
 from cuesta.geometry.files.maps.reprojection import create_named_transformer, reproject_geometry
@@ -22,6 +23,10 @@ def read_geojson_features(content: bytes, reading: Reading) -> Iterator[Feature]
         raise InputError(
             "malformed_file", f"the file is not valid JSON: {error}", line_number=error.lineno
         ) from None
+    return read_document_features(document, reading)
+
+
+def read_document_features(document: object, reading: Reading) -> Iterator[Feature]:
     default_transformer = _create_legacy_transformer(document)
     for feature_number, item in enumerate(_list_features(document), start=1):
         members = item if isinstance(item, dict) else {}
@@ -33,6 +38,8 @@ def read_geojson_features(content: bytes, reading: Reading) -> Iterator[Feature]
             feature.geometry = members["geometry"]
             own_transformer = _create_legacy_transformer(feature.geometry) or _create_legacy_transformer(item)
             if transformer := own_transformer or default_transformer:
+                if isinstance(feature.geometry, dict):
+                    feature.geometry.pop("crs", None)
                 feature.geometry = reproject_geometry(feature.geometry, transformer, reading)
         yield feature
 
@@ -57,9 +64,5 @@ def _list_features(document: object) -> list[object]:
 
 
 def _create_legacy_transformer(document: object) -> Transformer | None:
-    match document:
-        case {"crs": {"properties": {"name": str(name)}} | str(name)}:
-            return create_named_transformer(name)
-        case {"crs": crs} if crs is not None:
-            raise InputError("unknown_crs", "the crs member must give an EPSG code in properties.name")
-    return None
+    name = get_crs_name(document)
+    return None if name is None else create_named_transformer(name)
