@@ -13,7 +13,7 @@ import time
 
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -41,6 +41,5 @@ def find_violations(cluster):
             yield f"POST {route} with the body {json.dumps(fields)}: {status=}, and the change was saved"
 
 
-@mark_open_bug()
 def test_request_body_ignored(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

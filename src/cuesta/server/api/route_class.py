@@ -41,12 +41,19 @@ class _StrictJsonRequest(Request):
             raise ProblemError(422, "invalid_json", f"the body is not valid JSON: {error}") from None
 
 
-def _refuse_ignored_safeguards(unknown_parameter_names: set[str]) -> None:
-    """Ignoring a misspelled or unsupported `dry_run` or `expected_changes` would save the write."""
-    for name in unknown_parameter_names:
-        if name.lower().startswith(("dry", "expect")):
-            detail = f"this operation has no query parameter {quote_value(name)}"
-            raise ProblemError(422, "invalid_request", detail)
+def _refuse_unknown_parameters(unknown_names: set[str]) -> None:
+    """Ignoring a misspelled `dry_run`, or an `activate_at` that belongs in the body, would move a herd."""
+    if unknown_names:
+        detail = f"this operation has no query parameter {quote_value(min(unknown_names))}"
+        raise ProblemError(422, "invalid_request", detail)
+
+
+async def _refuse_body_fields(request: Request) -> None:
+    """FastAPI ignores the body of an operation that declares none."""
+    if (await request.body()).strip() and (body := await request.json()) not in (None, {}):
+        content = f"the field {quote_value(next(iter(body)))}" if isinstance(body, dict) else "a body"
+        detail = f"this operation takes only query parameters, but the request has {content}"
+        raise ProblemError(422, "invalid_request", detail)
 
 
 class GuardedRoute(APIRoute):
@@ -55,6 +62,7 @@ class GuardedRoute(APIRoute):
     def get_route_handler(self) -> Callable[[Request], Coroutine[Any, Any, Response]]:
         handle_request = super().get_route_handler()
         parameter_names = {field.alias for field in get_flat_params(self.dependant)}
+        has_body = bool(self.body_field) or "requestBody" in (self.openapi_extra or {})
 
         async def guard_request(request: Request) -> Response:
             await authorize_request(request)
@@ -62,9 +70,11 @@ class GuardedRoute(APIRoute):
             if self.body_field and "json" not in request.headers.get("Content-Type", "json").lower():
                 raise ProblemError(415, "unsupported_media_type", "Content-Type must be application/json")
             if request.method != "GET":
-                _refuse_ignored_safeguards(request.query_params.keys() - parameter_names)
+                _refuse_unknown_parameters(request.query_params.keys() - parameter_names)
             async with self._acquire_slot(request):
                 request = _StrictJsonRequest(request.scope, self._limit_body(request.receive))
+                if request.method != "GET" and not has_body:
+                    await _refuse_body_fields(request)
                 return await run_attempt((await get_context(request)).database, request, handle_request)
 
         return guard_request
