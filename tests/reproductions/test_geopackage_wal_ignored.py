@@ -8,7 +8,7 @@ from pathlib import Path
 from tests.reproductions.support.files import build_archive, read_directory, upload_file, write_layer
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import SIDE, build_paddock, build_rectangle, convert_geometry
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -41,6 +41,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_geopackage_wal_ignored(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -4,7 +4,7 @@ import shapely
 
 from tests.reproductions.support.files import build_archive, build_paddocks, build_shapefile, upload_file
 from tests.reproductions.support.ranches import Ranch
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -39,6 +39,5 @@ def find_violations(cluster):
             )
 
 
-@mark_open_bug()
 def test_shapefile_record_count_mismatch(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

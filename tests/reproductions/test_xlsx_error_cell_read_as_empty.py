@@ -7,7 +7,7 @@ import os
 from tests.reproductions.support.files import build_workbook, upload_file
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import select_fields
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 ERROR_CELL = "#N/A" if IS_CONTROL else ("e", "<f>VLOOKUP(A2,H:I,2,FALSE)</f><v>#N/A</v>")
 
@@ -31,6 +31,5 @@ def find_violations(cluster):
             )
 
 
-@mark_open_bug()
 def test_xlsx_error_cell_read_as_empty(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

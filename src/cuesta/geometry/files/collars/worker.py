@@ -76,7 +76,7 @@ _FORMATTED_NUMBER = re.compile(r"\d+[.,]0+|\d{1,3}([., ]\d{3})+")
 # An ISO 11784 tag has 15 digits, so a number format can be removed without a guess.
 _FORMATTED_ELECTRONIC_ID = re.compile(r"(\d{15}|\d{3}(?:[., ]\d{3}){4})(?:[.,]00?)?")
 # This matches errors such as #N/A, #REF!, #¡VALOR!, #NAME? and Err:502, but not the ear tags #12 and #A.
-_FORMULA_ERROR = re.compile(r"#N/[AD]|#NV|#[¡¿]?[A-ZÀ-Ý/0]+[!?]|Err:[57]\d\d")
+_FORMULA_ERROR = re.compile(r"#N/[AD]|#NV|#GETTING_DATA|#[¡¿]?[A-ZÀ-Ý/0]+[!?]|Err:[57]\d\d")
 
 
 def read_collar_list(content: bytes, options: CollarOptions) -> CollarFile:

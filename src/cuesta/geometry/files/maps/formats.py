@@ -1,17 +1,18 @@
 """Selects the reader of an upload, or of each member of an archive, by extension."""
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import PurePosixPath
 
 from cuesta.geometry.errors import InputError, quote_value
 from cuesta.geometry.files.archives import ARCHIVE_SUFFIXES, create_ignored_member_note, expand_archive
 from cuesta.geometry.files.maps.features import Feature, Reading
 from cuesta.geometry.files.maps.gdal_reader import (
-    SHAPEFILE_SUFFIXES,
+    GEOPACKAGE_SUFFIXES,
     read_geopackage_features,
     read_shapefile_features,
 )
 from cuesta.geometry.files.maps.geojson_reader import read_geojson_features
+from cuesta.geometry.files.maps.shapefiles import SHAPEFILE_SUFFIXES
 from cuesta.geometry.files.maps.table_reader import read_table_features
 from cuesta.geometry.files.maps.xml_readers import read_gpx_features, read_kml_features
 from cuesta.geometry.files.tables.sheets import (
@@ -26,7 +27,7 @@ READERS: dict[str, Callable[[bytes, Reading], Iterator[Feature]]] = {
     ".gpx": read_gpx_features,
     ".geojson": read_geojson_features,
     ".json": read_geojson_features,
-    ".gpkg": read_geopackage_features,
+    ".gpkg": lambda content, reading: read_geopackage_features({".gpkg": content}, reading),
     **dict.fromkeys(
         CSV_SUFFIXES, lambda content, reading: read_table_features(read_csv_sheets(content), reading)
     ),
@@ -72,8 +73,22 @@ def _read_archive_features(members: Mapping[PurePosixPath, bytes], reading: Read
 def _read_member_features(
     members: Mapping[PurePosixPath, bytes], path: PurePosixPath, reading: Reading
 ) -> Iterator[Feature]:
-    if path.suffix == ".shp":
-        parts = [part for part in map(path.with_suffix, SHAPEFILE_SUFFIXES) if part in members]
-        yield from read_shapefile_features({part.suffix: members[part] for part in parts}, reading)
-    elif path.suffix not in COMPANION_SUFFIXES and not path.name.endswith(".shp.xml"):
+    shapefile_parts = _select_parts(members, path, SHAPEFILE_SUFFIXES)
+    geopackage_parts = _select_parts(members, path, GEOPACKAGE_SUFFIXES)
+    if path.suffix == ".shp" or (path.suffix == ".shx" and ".shp" not in shapefile_parts):
+        yield from read_shapefile_features(shapefile_parts, reading)
+    elif path.suffix == ".gpkg":
+        yield from read_geopackage_features(geopackage_parts, reading)
+    elif not (
+        path.suffix in COMPANION_SUFFIXES
+        or path.name.endswith(".shp.xml")
+        or (path.suffix.startswith(".gpkg-") and ".gpkg" in geopackage_parts)
+    ):
         yield from read_features(members[path], path.suffix, reading)
+
+
+def _select_parts(
+    members: Mapping[PurePosixPath, bytes], path: PurePosixPath, suffixes: Sequence[str]
+) -> dict[str, bytes]:
+    parts = {suffix: path.parent / f"{path.stem}{suffix}" for suffix in suffixes}
+    return {suffix: members[part] for suffix, part in parts.items() if part in members}

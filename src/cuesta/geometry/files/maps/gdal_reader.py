@@ -17,28 +17,30 @@ from cuesta.geometry.files.maps.reprojection import (
     create_wkt_transformer,
     reproject_geometry,
 )
+from cuesta.geometry.files.maps.shapefiles import prepare_shapefile
 from cuesta.geometry.files.tables.sheets import decode_text
 
-SHAPEFILE_SUFFIXES = (".shp", ".shx", ".dbf", ".prj", ".cpg")
-REQUIRED_SHAPEFILE_PARTS = {".shx": "index", ".dbf": "names", ".prj": "coordinate system"}
-SHAPEFILE_WORD_COUNT_FIELD = slice(24, 28)  # This field holds the file's length in 16-bit words.
+# SQLite keeps committed changes in -wal, and the means to undo uncommitted ones in -journal.
+GEOPACKAGE_SUFFIXES = (".gpkg", ".gpkg-wal", ".gpkg-journal")
+SQLITE_VERSION_FIELD = slice(18, 20)
+SQLITE_WAL_VERSIONS = b"\x02\x02"
 # GDAL names a layer after its file if the content gives no name.
 FILE_STEM = "upload"
 
 
-def read_geopackage_features(content: bytes, reading: Reading) -> Iterator[Feature]:
-    return _read_dataset({".gpkg": content}, ".gpkg", None, reading)
+def read_geopackage_features(contents_by_suffix: Mapping[str, bytes], reading: Reading) -> Iterator[Feature]:
+    is_in_wal_mode = contents_by_suffix[".gpkg"][SQLITE_VERSION_FIELD] == SQLITE_WAL_VERSIONS
+    # A journal is inactive if it is empty or its header is zeroed.
+    has_active_journal = any(contents_by_suffix.get(".gpkg-journal", b"")[:8])
+    if has_active_journal or (is_in_wal_mode and ".gpkg-wal" not in contents_by_suffix):
+        cause = "has an unfinished change" if has_active_journal else "may have changes in a .gpkg-wal file"
+        message = f"the GeoPackage {cause}, as if it was copied while open; close it first, or export a copy"
+        raise InputError("malformed_file", message, reason="open_geopackage")
+    return _read_dataset(contents_by_suffix, ".gpkg", None, reading)
 
 
 def read_shapefile_features(contents_by_suffix: Mapping[str, bytes], reading: Reading) -> Iterator[Feature]:
-    for suffix, purpose in REQUIRED_SHAPEFILE_PARTS.items():
-        if suffix not in contents_by_suffix:
-            message = f"the {suffix} file, which holds the {purpose}, is missing"
-            raise InputError("incomplete_shapefile", message, suffix=suffix)
-    contents = dict(contents_by_suffix)
-    # GDAL reads the records that a truncated file lacks as features without a geometry.
-    if len(contents[".shp"]) < 2 * int.from_bytes(contents[".shp"][SHAPEFILE_WORD_COUNT_FIELD], "big"):
-        raise InputError("malformed_file", "the .shp file is damaged: it is shorter than its header states")
+    contents = prepare_shapefile(contents_by_suffix)
     # By default GDAL tells holes by their winding, and reads one that is wound wrongly as an outer ring.
     pyogrio.set_gdal_config_options({"OGR_ORGANIZE_POLYGONS": "DEFAULT"})
     transformer = create_wkt_transformer(decode_text(contents.pop(".prj")))

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import TypeAlias
 
-from python_calamine import CalamineError, CalamineSheet, CalamineWorkbook, SheetVisibleEnum
+from python_calamine import CalamineError, CalamineSheet, CalamineWorkbook, CellError, SheetVisibleEnum
 
 from cuesta.geometry.errors import InputError
 
@@ -39,6 +39,8 @@ def decode_text(content: bytes) -> str:
 
 def format_cell(value: object) -> str:
     """A spreadsheet keeps 15 digits of a number. A longer one gets an exponent, which shows the loss."""
+    if isinstance(value, CellError):
+        return value.value
     return f"{value:.15g}" if isinstance(value, float) else str(value).strip()
 
 
@@ -69,7 +71,10 @@ def read_workbook_sheets(content: bytes) -> list[Sheet]:
 
 
 def _read_worksheet(worksheet: CalamineSheet) -> list[Record]:
-    rows = [list(map(format_cell, row)) for row in worksheet.to_python(skip_empty_area=False)]
+    rows = [
+        list(map(format_cell, row))
+        for row in worksheet.to_python(skip_empty_area=False, preserve_errors=True)
+    ]
     # A merged cell, such as a herd's name beside its animals, applies to each of its rows.
     for (top, column), (bottom, _) in worksheet.merged_cell_ranges or []:
         for row in rows[top + 1 : bottom + 1]:

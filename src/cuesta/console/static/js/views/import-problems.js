@@ -11,6 +11,8 @@ const FILE_DEFECTS = {
   password: () => translate("The archive has a password. Save it without one."),
   compression: () => translate("This compression is not supported. Save it as an ordinary ZIP file."),
   nested_archives: () => translate("The archive has further archives in it. Unpack it first."),
+  mismatched_parts: () => translate("The shapefile's parts do not belong together. Export it again."),
+  open_geopackage: () => translate("The GeoPackage was copied while open. Close it first, or export a copy."),
   duplicate_member: (parameters) => translate("The archive has two files named {name}.", parameters),
 };
 
