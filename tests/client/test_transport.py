@@ -200,3 +200,63 @@ async def test_an_invalid_certificate_is_refused_at_once_unless_another_url_work
             await send_write([untrusted_url], timeout_s=5)
         attempts, _ = await send_write([untrusted_url, working_url])
     assert [attempt.status for attempt in attempts] == [None, 200]
+
+
+def build_proxy_response(status, retry_after=1):
+    head = (
+        f"HTTP/1.1 {status} -\r\nContent-Type: text/html\r\nRetry-After: {retry_after}\r\nConnection: close"
+    )
+    return f"{head}\r\n\r\n<html>".encode()
+
+
+async def test_a_proxys_retry_after_does_not_delay_the_next_url():
+    async with (
+        serve_responses(build_proxy_response(503, 3600)) as (proxy_url, _),
+        serve_responses(build_response(200)) as (url, _),
+    ):
+        _, delays = await send_write([proxy_url, url])
+    assert sum(delays) < 1
+
+
+async def test_no_delay_outlasts_the_retry_timeout():
+    async with serve_responses(build_response(503, retry_after=3600), build_response(200)) as (url, _):
+        _, delays = await send_write(url, timeout_s=60)
+    assert sum(delays) <= 60
+
+
+@pytest.mark.parametrize(
+    "responses",
+    [[build_proxy_response(500)], [build_proxy_response(524)], [DISCONNECT, build_proxy_response(429)]],
+)
+async def test_a_write_is_repeated_after_a_proxys_own_error(responses):
+    async with serve_responses(*responses, build_response(200)) as (url, _):
+        attempts, _ = await send_write(url)
+    assert attempts[-1].status == 200
+
+
+@pytest.mark.parametrize(
+    "responses",
+    [
+        [build_response(500)],
+        [build_proxy_response(200)],
+        [DISCONNECT, build_response(403)],
+        [DISCONNECT, build_proxy_response(404)],
+        [DISCONNECT, build_proxy_response(302)],
+    ],
+)
+async def test_a_write_that_may_be_saved_is_reported_as_neither_saved_nor_refused(responses):
+    async with serve_responses(*responses) as (url, _):
+        with pytest.raises(UnavailableError):
+            await send_write(url)
+
+
+async def test_a_recorded_refusal_decides_an_unanswered_write():
+    async with serve_responses(DISCONNECT, build_response(409)) as (url, _):
+        with pytest.raises(ApiError):
+            await send_write(url)
+
+
+async def test_a_web_page_is_not_taken_for_an_export():
+    async with serve_responses(build_proxy_response(200)) as (url, _), CuestaClient(url, "token") as client:
+        with pytest.raises(ApiError, match="web page"):
+            await client.select_ranch("loma").export_features("paddock", "kml")

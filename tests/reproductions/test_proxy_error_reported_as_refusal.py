@@ -18,7 +18,7 @@ from cuesta.schema.edits import EditRequest
 from tests.reproductions.support.http_proxy import Proxy
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 async def save_edit(ranch, url):
@@ -43,6 +43,5 @@ def find_violations(cluster):
                 yield f"got ApiError({error}), but the edit is saved as version {edit['version']}"
 
 
-@mark_open_bug()
 def test_proxy_error_reported_as_refusal(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

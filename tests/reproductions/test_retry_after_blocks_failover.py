@@ -14,7 +14,7 @@ import subprocess
 from tests.reproductions.support.commands import run_command
 from tests.reproductions.support.http_proxy import Proxy
 from tests.reproductions.support.ranch_actions import create_fenced_ranch
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -42,6 +42,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_retry_after_blocks_failover(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

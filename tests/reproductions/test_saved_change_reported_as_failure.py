@@ -19,7 +19,7 @@ from tests.reproductions.support.http_proxy import Proxy
 from tests.reproductions.support.ranch_actions import create_fenced_ranch
 from tests.reproductions.support.shapes import build_paddock
 from tests.reproductions.support.times import parse_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -52,6 +52,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_saved_change_reported_as_failure(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

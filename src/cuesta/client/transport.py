@@ -1,8 +1,8 @@
 """HTTP requests with retries and failover.
 
 Every write carries an ``Idempotency-Key``, so it can be repeated safely. A request that ends without a
-definite answer (no connection, a timeout, 502, 503 or 504) is repeated on the next base URL until the
-server answers or ``RetryPolicy.timeout_s`` elapses.
+definite answer (no connection, a timeout, 502, 503, 504 or a proxy's own error) is repeated on the next base
+URL until the server answers or ``RetryPolicy.timeout_s`` elapses.
 """
 
 import asyncio
@@ -30,14 +30,15 @@ _INDEFINITE_STATUSES = {
     HTTPStatus.SERVICE_UNAVAILABLE,
     HTTPStatus.GATEWAY_TIMEOUT,
 }
-# These refusals precede the lookup of the idempotency key, so they say nothing about an earlier attempt.
-_UNRECORDED_REFUSAL_CODES = {
-    "unauthorized",
-    "token_expired",
-    "token_suspended",
-    "too_many_imports",
-    "too_many_requests",
+# Every other refusal precedes the lookup of the idempotency key, and says nothing about an earlier attempt.
+_RECORDED_REFUSAL_STATUSES = {
+    HTTPStatus.NOT_FOUND,
+    HTTPStatus.CONFLICT,
+    HTTPStatus.REQUEST_ENTITY_TOO_LARGE,
+    HTTPStatus.UNPROCESSABLE_ENTITY,
 }
+_RECORDED_REFUSAL_CODES = {"queue_full", "too_many_edits"}
+_NO_API_RESPONSE = "no_api_response"
 _INITIAL_BACKOFF_S = 0.1
 _MAX_BACKOFF_DOUBLINGS = 5
 # A partitioned host drops packets silently; fail over long before the request timeout.
@@ -86,7 +87,29 @@ class Attempt:
     @property
     def is_indefinite(self) -> bool:
         """Return whether the request may or may not have taken effect, so that it should be repeated."""
-        return self.status in _INDEFINITE_STATUSES
+        return self.status in _INDEFINITE_STATUSES or (self.is_server_error and not self.is_api_problem)
+
+    @property
+    def is_successful(self) -> bool:
+        return self.status is not None and self.status < HTTPStatus.MULTIPLE_CHOICES and not self.error
+
+    @property
+    def is_server_error(self) -> bool:
+        return (self.status or 0) >= HTTPStatus.INTERNAL_SERVER_ERROR
+
+    @property
+    def is_refusal(self) -> bool:
+        return HTTPStatus.MULTIPLE_CHOICES <= (self.status or 0) < HTTPStatus.INTERNAL_SERVER_ERROR
+
+    @property
+    def is_api_problem(self) -> bool:
+        return self.parse_problem().code != _NO_API_RESPONSE
+
+    @property
+    def refuses_earlier_attempts(self) -> bool:
+        return self.parse_problem().code in _RECORDED_REFUSAL_CODES or (
+            self.status in _RECORDED_REFUSAL_STATUSES and self.is_api_problem
+        )
 
     @property
     def has_invalid_certificate(self) -> bool:
@@ -99,7 +122,7 @@ class Attempt:
         except ValidationError:
             detail = f"{self.base_url}: {self.error or f'HTTP status {self.status}'}"
             return Problem(
-                title="Request failed", status=self.status or 0, detail=detail, code="no_api_response"
+                title="Request failed", status=self.status or 0, detail=detail, code=_NO_API_RESPONSE
             )
 
 
@@ -170,20 +193,27 @@ class Transport:
             if attempt.status is None:
                 timeout_s = self._retry.attempt_timeout_s
             attempt_count += 1
-            if attempt.status is not None and attempt.status < HTTPStatus.MULTIPLE_CHOICES:
+            if attempt.is_successful:
                 return attempt.body
             is_unsent = is_unsent and attempt.has_invalid_certificate
             if is_unsent and attempt_count == len(self._base_urls):
                 raise ApiError(attempt)
-            is_unknown = attempt.is_indefinite or (
-                may_be_saved and attempt.parse_problem().code in _UNRECORDED_REFUSAL_CODES
+            if request.method != "GET":
+                may_be_saved = not attempt.is_refusal or (
+                    may_be_saved and not attempt.refuses_earlier_attempts
+                )
+            is_repeatable = attempt.is_indefinite or (
+                attempt.status == HTTPStatus.TOO_MANY_REQUESTS
+                and (may_be_saved or self._retry.wait_for_queue)
             )
-            may_be_saved = is_unknown and request.method != "GET"
-            is_queued = attempt.status == HTTPStatus.TOO_MANY_REQUESTS and self._retry.wait_for_queue
-            is_repeatable = (is_unknown or is_queued) and attempt.status != HTTPStatus.UNAUTHORIZED
-            if not is_repeatable or time.monotonic() >= deadline:
-                raise UnavailableError(attempt) if is_unknown else ApiError(attempt)
-            await self._retry.sleep(attempt.retry_after_s or self._compute_backoff(attempt_count))
+            remaining_s = deadline - time.monotonic()
+            if not is_repeatable or remaining_s <= 0:
+                raise (
+                    UnavailableError(attempt) if may_be_saved or attempt.is_indefinite else ApiError(attempt)
+                )
+            # A proxy's Retry-After says nothing about the API behind the other base URLs.
+            retry_after_s = attempt.retry_after_s if attempt.is_api_problem else None
+            await self._retry.sleep(min(retry_after_s or self._compute_backoff(attempt_count), remaining_s))
 
     def _compute_backoff(self, attempt_count: int) -> float:
         """Return a jittered delay that doubles each time that every base URL has failed."""
@@ -238,7 +268,13 @@ class Transport:
             return Attempt(request, base_url, started_at, time.monotonic(), error=_describe_error(error))
         retry_after = response.get_header("Retry-After") or ""
         retry_after_s = float(retry_after) if retry_after.isdecimal() else None
-        return Attempt(request, base_url, started_at, time.monotonic(), response.status, body, retry_after_s)
+        attempt = Attempt(
+            request, base_url, started_at, time.monotonic(), response.status, body, retry_after_s
+        )
+        is_html = (response.get_header("Content-Type") or "").lower().startswith("text/html")
+        if attempt.is_successful and is_html:
+            return replace(attempt, error="the response is a web page, not an answer of the API")
+        return attempt
 
 
 async def wait_for_native_callbacks() -> None:

@@ -20,7 +20,15 @@ from cuesta.cli.common.output import JsonOption, print_json, print_table, print_
 from cuesta.cli.common.time_zones import RanchTimeZone
 from cuesta.client.api import CuestaClient
 from cuesta.client.ranch import RanchClient
-from cuesta.client.transport import ApiError, Attempt, InvalidArgumentError, RetryPolicy, UnavailableError
+from cuesta.client.transport import (
+    ApiError,
+    Attempt,
+    ClientError,
+    InvalidArgumentError,
+    Request,
+    RetryPolicy,
+    UnavailableError,
+)
 from cuesta.schema.base import convert_validation_errors, summarize_errors
 from cuesta.schema.people import Identity
 
@@ -28,6 +36,7 @@ ItemT = TypeVar("ItemT")
 Columns = Mapping[str, Callable[[ItemT], object]]
 
 _PANEL = "Connection"
+_TIME_ZONE_TIMEOUT_S = 10
 _HINTS = {
     "far_from_herd": "Pass --confirm-far-fence if the fence is intended.",
     "fence_removal": "Pass --confirm-fence-removal if that is intended.",
@@ -44,6 +53,7 @@ class Session:
     login: Login
     ranch_id: str | None
     as_json: bool
+    saved_requests: list[Request]
 
     async def select_ranch(self) -> RanchClient:
         """Return the ranch of ``--ranch``, or else that of the login, or else the token's only one."""
@@ -111,6 +121,13 @@ async def get_time_zone(ranch: RanchClient) -> tzinfo:
     return RanchTimeZone(await ranch.get_ranch())
 
 
+async def get_display_time_zone(ranch: RanchClient) -> tzinfo:
+    """Fall back to UTC, which each printed time names, so that a saved result is printed in an outage too."""
+    with suppress(ClientError, TimeoutError):
+        return await asyncio.wait_for(get_time_zone(ranch), _TIME_ZONE_TIMEOUT_S)
+    return UTC
+
+
 def format_value(value: object, time_zone: tzinfo) -> object:
     if isinstance(value, datetime):
         return f"{value.astimezone(time_zone):%Y-%m-%d %H:%M %Z}"
@@ -127,7 +144,13 @@ def api_command(function: Callable[..., Awaitable[None]]) -> Callable[..., None]
     async def call_function(arguments: dict[str, Any]) -> None:
         session = _create_session(**{name: arguments.pop(name) for name in shared})
         async with session.client:
-            await function(session, **arguments)
+            try:
+                await function(session, **arguments)
+            except ClientError as error:
+                if not session.saved_requests:
+                    raise
+                message = f"the change was saved, but a later request of this command failed ({error})."
+                raise CommandError(message, EXIT_FAILURE) from None
 
     def run_command(**arguments: Any) -> None:
         try:
@@ -170,15 +193,23 @@ def _create_session(
 ) -> Session:
     login = _resolve_login(url, token, data_directory, selected_ranch_id)
     reported_causes: set[str] = set()
+    saved_requests: list[Request] = []
 
-    def report_failure(attempt: Attempt) -> None:
+    def observe_attempt(attempt: Attempt) -> None:
+        if attempt.is_successful and _is_saving(attempt.request):
+            saved_requests.append(attempt.request)
         if attempt.is_indefinite and (cause := attempt.parse_problem().detail) not in reported_causes:
             reported_causes.add(cause)
             print_warning(f"{cause}; retrying for up to {retry_timeout_s:g} s")
 
     retry = RetryPolicy(timeout_s=retry_timeout_s)
-    client = CuestaClient(login.resolve_urls(), login.token, retry=retry, on_attempt=report_failure)
-    return Session(client, login, selected_ranch_id, as_json)
+    client = CuestaClient(login.resolve_urls(), login.token, retry=retry, on_attempt=observe_attempt)
+    return Session(client, login, selected_ranch_id, as_json, saved_requests)
+
+
+def _is_saving(request: Request) -> bool:
+    is_computation = request.method == "POST" and request.path.endswith("/strips")
+    return request.method != "GET" and request.query.get("dry_run") != "true" and not is_computation
 
 
 def _resolve_login(

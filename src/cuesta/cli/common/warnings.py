@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from datetime import UTC, tzinfo
 
 from cuesta.cli.common.output import print_warning, stderr
-from cuesta.cli.common.session import format_value, get_time_zone
+from cuesta.cli.common.session import format_value, get_display_time_zone
 from cuesta.client.ranch import RanchClient
 from cuesta.schema.warnings import MoveReference, RiskWarning
 
@@ -15,7 +15,7 @@ _MAX_LISTED_MOVE_COUNT = 3
 
 async def print_warnings(ranch: RanchClient | None, warnings: Sequence[RiskWarning]) -> None:
     """Print `warnings` in the API's order, the worst first. Without a `ranch`, times are in UTC."""
-    time_zone = await get_time_zone(ranch) if ranch and warnings else UTC
+    time_zone = await get_display_time_zone(ranch) if ranch and warnings else UTC
     sys.stdout.flush()
     for warning in warnings:
         lines = [warning.message, _describe_subject(warning, time_zone), _suggest_command(warning, time_zone)]

@@ -7,7 +7,7 @@ from typing import Annotated, TypeVar
 import typer
 
 from cuesta.cli.common.output import print_json
-from cuesta.cli.common.session import Session, format_value, get_time_zone
+from cuesta.cli.common.session import Session, format_value, get_display_time_zone
 from cuesta.cli.common.warnings import has_terminal, needs_confirmation, print_warnings
 from cuesta.client.operations import PlanOperations
 from cuesta.client.ranch import RanchClient
@@ -89,7 +89,7 @@ async def print_changes(ranch: RanchClient, changes: ChangeSet, *, is_dry_run: b
         change = f"{_describe_fence(each.before)} -> {_describe_fence(each.after)}"
         print(f"{format_count(len(each.dev_euis), 'collar')} of {each.herd_id}: {change}.")
     if changes.added_moves or changes.dropped_moves:
-        time_zone = await get_time_zone(ranch)
+        time_zone = await get_display_time_zone(ranch)
         for verb, moves in [("Drops", changes.dropped_moves), ("Adds", changes.added_moves)]:
             for move in moves:
                 name = move.paddock_name or (f"a {move.kind}" if move.has_fence else "no fence")

@@ -12,7 +12,7 @@ import typer
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.common.files import write_output
 from cuesta.cli.common.output import create_progress, print_json
-from cuesta.cli.common.session import Session, format_value, get_time_zone
+from cuesta.cli.common.session import Session, format_value, get_display_time_zone
 from cuesta.cli.ranch.review import Review, print_changes, run_change
 from cuesta.client.operations import PlanOperations
 from cuesta.client.ranch import RanchClient
@@ -57,7 +57,7 @@ async def print_summary(ranch: RanchClient, edit: EditPreview) -> None:
     fence = "no fence" if edit.geometry is None else f"a fence of {edit.area_ha:.2f} ha"
     activation = ""
     if edit.activate_at is not None:
-        activation = f" from {format_value(edit.activate_at, await get_time_zone(ranch))}"
+        activation = f" from {format_value(edit.activate_at, await get_display_time_zone(ranch))}"
     print(f"{subject}: {fence} for {format_count(edit.collar_count, 'collar')}{activation}.", flush=True)
     if edit.previous_geometry is not None:
         print("Protocol 2 collars keep the previous fence open until their animal has entered.", flush=True)

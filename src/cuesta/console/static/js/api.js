@@ -3,6 +3,7 @@
 const PAGE_SIZE = 10_000;
 const REQUEST_TIMEOUT_MS = 15_000;
 const UPLOAD_TIMEOUT_MS = 180_000;
+const NO_API_RESPONSE = "server_unavailable";
 
 export class ApiError extends Error {
   /** `problem` is the response's problem details. Its `status` is 0 if no response arrived. */
@@ -12,7 +13,13 @@ export class ApiError extends Error {
   }
 
   get isTransient() {
-    return [0, 502, 503, 504].includes(this.status);
+    return [0, 502, 503, 504].includes(this.status) || (this.status >= 500 && this.code === NO_API_RESPONSE);
+  }
+
+  /** Every other refusal precedes the lookup of the idempotency key. */
+  get refusesEarlierAttempts() {
+    if (["queue_full", "too_many_edits"].includes(this.code)) return true;
+    return [404, 409, 413, 422].includes(this.status) && this.code !== NO_API_RESPONSE;
   }
 }
 
@@ -117,6 +124,6 @@ function throwNetworkError() {
 async function parseProblem(response) {
   const { status, headers } = response;
   const isProblem = headers.get("Content-Type")?.startsWith("application/problem+json");
-  const problem = isProblem ? await response.json() : { status, code: "server_unavailable" };
+  const problem = isProblem ? await response.json() : { status, code: NO_API_RESPONSE };
   return new ApiError(problem, Number(headers.get("Retry-After")) || null);
 }

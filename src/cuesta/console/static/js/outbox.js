@@ -10,7 +10,6 @@ import { describeError } from "./problems.js";
 const SAVE_TIMEOUT_MS = 45_000; // This is longer than a database failover.
 const RETRY_INTERVAL_MS = 1_000;
 const DISPLAY_DELAY_MS = 700;
-const OVERLOAD_CODES = ["too_many_imports", "too_many_requests"]; // They say nothing about an earlier attempt.
 
 class Outbox {
   #entries = new Set();
@@ -94,8 +93,10 @@ async function sendWithRetries(api, { method = "POST", path, body, query, ...req
     try {
       return await api.send(method, path, body, { query, headers, signal });
     } catch (error) {
-      if (!error.isTransient && !(mayHaveArrived && OVERLOAD_CODES.includes(error.code))) throw error;
+      const isRefusal = error.status >= 400 && error.status < 500;
+      if (isRefusal && (!mayHaveArrived || error.refusesEarlierAttempts)) throw error;
       mayHaveArrived ||= wasOnline || navigator.onLine;
+      if (!error.isTransient && error.status !== 429) break;
       if (!signal.aborted) await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
     }
   }
