@@ -1,7 +1,5 @@
 """The commands that save one geometry."""
 
-from pathlib import Path
-
 import pytest
 
 from tests.support.api import EAST_PADDOCK, WEST_PADDOCK, collect_items
@@ -30,10 +28,10 @@ async def test_an_id_selects_only_among_features_of_one_name(run_as_farmer, ranc
 
 
 @pytest.mark.parametrize("is_in_geometry", [False, True])
-async def test_a_coordinate_system_is_converted_as_in_an_import(run_as_farmer, is_in_geometry):
+async def test_a_coordinate_system_is_converted_as_in_an_import(run_as_farmer, tmp_path, is_in_geometry):
     members = {"crs": {"type": "name", "properties": {"name": "EPSG:4272"}}}  # NZGD49 is 200 m from WGS 84.
     geometry = WEST_PADDOCK | members if is_in_geometry else WEST_PADDOCK
-    Path("old.json").write_bytes(make_geojson({"West": geometry}, **{} if is_in_geometry else members))
+    (tmp_path / "old.json").write_bytes(make_geojson({"West": geometry}, **{} if is_in_geometry else members))
     [expected] = (await run_as_farmer("paddocks import old.json --dry-run --json"))["features"]
     assert expected["geometry"] != (await run_as_farmer("paddocks save West west.json --json"))["geometry"]
     for command in ("paddocks save West old.json", "move heifers --geometry old.json"):
