@@ -162,3 +162,11 @@ def test_new_owner_recovers_from_missed_windows_before_collars_report_twice():
         collar = ranch.add_collar(Assignment(1, create_paddock(1)))
         payloads.append((ranch.request_payload if index < 12 else ranch.exchange_frames)(collar, after_s=1))
     assert all(payloads[40:])
+
+
+def test_a_jump_of_the_frame_counter_covers_at_most_an_hour_of_uplinks(driver):
+    driver.send_uplink(frame_gap=10**9)
+    read = driver.downlinks.record_counters(driver.collar.dev_eui, DownlinkCounters(1, 0), driver.now + 7)
+    assert len(read.uplink_counters) <= 3600
+    driver.downlinks.charge_frames(read, FrameLog(), driver.now)
+    assert driver.count_charged_frames() == 2

@@ -27,6 +27,7 @@ READ_DELAY_S = 7.0  # With an RX1 delay of 5 s, RX2 opens 6 s after the uplink.
 MAX_DEVICE_COUNT = 200_000
 _MAC_FRAME_PAYLOAD_BYTES = 51  # More than 15 bytes of MAC commands are sent as a payload, on port 0.
 _UPLINKS_PER_HOUR = 12
+_MAX_UPLINKS_PER_HOUR = 3600  # A device waits at least 1 s for RX1. Earlier answers no longer count.
 # Faster frames are short enough for the unleased part of the allowance, and too many for a log read each.
 _MIN_LOGGED_SPREADING_FACTOR = 10
 _MAX_INTERNED_TUPLE_COUNT = 4096
@@ -150,7 +151,7 @@ class OtherDownlinks:
         previous, reported_counters = device.counters, device.reported_counters
         uplinks = _pop_unread_uplinks(device, requested_at - READ_DELAY_S)
         end = device.unread_uplinks[0].frame_counter if device.unread_uplinks else device.frame_counter + 1
-        uplink_counters = range(device.first_unread_counter, end)
+        uplink_counters = range(device.first_unread_counter, end)[-_MAX_UPLINKS_PER_HOUR:]
         if previous is None:  # The missed uplinks were answered like those of the whole session.
             frame_count = len(uplink_counters) * min(counters.total / max(device.frame_counter, 1), 1.0)
         else:
