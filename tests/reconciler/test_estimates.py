@@ -1,8 +1,10 @@
 from dataclasses import replace
+from unittest.mock import patch
 
 import pytest
 from msgspec import structs
 
+from cuesta.reconciler.estimates import estimator
 from tests.reconciler.harness import START, STRONG, Ranch
 from tests.reconciler.test_scheduler import NEW, OLD
 
@@ -97,3 +99,14 @@ def test_the_hourly_allowance_adds_no_time_where_the_limit_per_minute_is_tighter
     ranch = Ranch(rx2_spreading_factor=12)
     collars = [collar for _ in range(5) for collar in create_herd(ranch)]
     assert assign_herd(ranch, collars, NEW).p90_s == pytest.approx(6000, rel=0.1)  # There are 600 fragments.
+
+
+def test_the_work_for_many_pending_versions_is_bounded():
+    ranch = Ranch()
+    versions = range(1, 2001)
+    for version in versions:
+        ranch.add_collar(replace(OLD, version=version, urgent=version == 1000))
+    with patch.object(estimator, "summarize_deliveries", wraps=estimator.summarize_deliveries) as summarize:
+        estimates = {each: ranch.reconciler.estimator.estimate_version(each, ranch.now) for each in versions}
+    assert summarize.call_count < 100
+    assert estimates[1000].last_s < estimates[999].last_s < estimates[2000].last_s

@@ -1,6 +1,6 @@
 """Collects the pending versions of all ranches that share gateways, and caches their estimates."""
 
-from collections.abc import Sequence, Sized
+from collections.abc import Collection, Sequence, Sized
 from math import inf
 
 from cuesta.reconciler.estimates.model import CellSummary, Estimate, estimate_workloads
@@ -11,7 +11,9 @@ from cuesta.reconciler.scheduling.dispatcher import Dispatcher
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.transfers.delivery import Delivery
 
-SAMPLE_SIZE = 28  # This many collars are sampled for each version.
+SAMPLE_SIZE = 28  # This many collars are sampled for each batch of versions.
+# More versions than this are estimated in batches of consecutive ones, which bounds the time on the event loop.
+MAX_BATCH_COUNT = 64
 _CACHE_LIFETIME_S = 10.0
 _SILENCE_S = 3600.0  # A collar unheard for this long since its assignment is not waited for.
 # A move that an unresponsive collar lacks is at risk from this long before its time.
@@ -32,18 +34,25 @@ class CompletionEstimator:
         self._groups = groups
         self._survey = survey
         self._collars = collars
-        self._versions: dict[int, list[Workload]] = {}
+        self._batch_ids: dict[int, int] = {}  # This maps each version to the first one of its batch.
+        # The keys of these are batch ids.
+        self._batches: dict[int, tuple[list[int], list[Workload]]] = {}
         self._estimates: dict[int, Estimate] = {}
         self._computed_at = -inf
         dispatcher.gateways.table.estimators[id(dispatcher.gateways)] = self
 
     def estimate_version(self, version: int, now: float) -> Estimate | None:
         """Return None if no responsive collar awaits `version`."""
-        if version not in self._dispatcher.backlog.by_version or version not in self._describe_versions(now):
+        if version not in self._dispatcher.backlog.by_version:
             return None
-        if version not in self._estimates:
+        self._expire_cache(now)
+        if version not in self._batch_ids:
+            self._describe_versions(now)
+        batch_id = self._batch_ids[version]
+        _, workloads = self._batches[batch_id]
+        if workloads and batch_id not in self._estimates:
             self._estimates = self._serve_versions(self._describe_versions(now), now)
-        return self._estimates[version]
+        return self._estimates.get(self._batch_ids[version])
 
     def estimate_proposal(self, sample: Sequence[Delivery], collar_count: int, now: float) -> Estimate | None:
         """Estimate an edit that is not saved. It replaces the deliveries in progress to its collars."""
@@ -51,12 +60,13 @@ class CompletionEstimator:
         if not proposal:
             return None
         replaced = [self._dispatcher.backlog.by_collar.get(each.collar.record.dev_eui) for each in sample]
-        replaced_versions = [delivery.assignment.version for delivery in replaced if delivery]
+        pending = self._describe_versions(now)
+        replaced_ids = [self._batch_ids[delivery.assignment.version] for delivery in replaced if delivery]
         versions = {
-            version: parts
-            for version, parts in self._describe_versions(now).items()
+            batch_id: parts
+            for batch_id, parts in pending.items()
             if sum(part.collar_count for part in parts) / 2
-            > collar_count * replaced_versions.count(version) / len(sample)
+            > collar_count * replaced_ids.count(batch_id) / len(sample)
         }
         return self._serve_versions(versions | {0: proposal}, now)[0]
 
@@ -102,24 +112,37 @@ class CompletionEstimator:
                 results[version] = Estimate._make(map(max, estimate, results.get(version, estimate)))
         return results
 
-    def _describe_versions(self, now: float) -> dict[int, list[Workload]]:
-        backlog = self._dispatcher.backlog
-        if abs(now - self._computed_at) > _CACHE_LIFETIME_S:
-            self._versions = {}
-            self._estimates = {}
+    def _expire_cache(self, now: float) -> None:
+        if abs(now - self._computed_at) > _CACHE_LIFETIME_S or len(self._batches) > 2 * MAX_BATCH_COUNT:
+            self._batch_ids, self._batches, self._estimates = {}, {}, {}
             self._computed_at = now
-        for version in backlog.by_version.keys() - self._versions.keys():
-            group = list(backlog.by_version[version].values())
+
+    def _describe_versions(self, now: float) -> dict[int, list[Workload]]:
+        """Return the workloads of the pending versions, by batch id."""
+        backlog = self._dispatcher.backlog
+        self._expire_cache(now)
+        for versions in self._split_versions(backlog.by_version.keys() - self._batch_ids.keys()):
+            group = [delivery for version in versions for delivery in backlog.by_version[version].values()]
             heard = [delivery for delivery in group if delivery.collar.receptions] or group
             sample = heard[:: -(-len(heard) // SAMPLE_SIZE)]
-            self._versions[version] = self._describe_deliveries(
-                sample, len(group), backlog.peak_counts[version], now
-            )
+            total_count = sum(backlog.peak_counts[version] for version in versions)
+            workloads = self._describe_deliveries(sample, len(group), total_count, now)
+            self._batches[versions[0]] = versions, workloads
+            self._batch_ids |= dict.fromkeys(versions, versions[0])
         return {
-            version: queued
-            for version, queued in self._versions.items()
-            if queued and version in backlog.by_version
+            batch_id: workloads
+            for batch_id, (versions, workloads) in self._batches.items()
+            if workloads and not backlog.by_version.keys().isdisjoint(versions)
         }
+
+    def _split_versions(self, versions: Collection[int]) -> list[list[int]]:
+        """Urgent versions are served first, so they share no batch with the others."""
+        by_urgency: tuple[list[int], list[int]] = [], []
+        for version in sorted(versions):
+            delivery = next(iter(self._dispatcher.backlog.by_version[version].values()))
+            by_urgency[delivery.assignment.urgent].append(version)
+        size = len(versions) // MAX_BATCH_COUNT + 1
+        return [each[start : start + size] for each in by_urgency for start in range(0, len(each), size)]
 
     def _describe_deliveries(
         self, sample: Sequence[Delivery], pending_count: int, total_count: int, now: float

@@ -1,19 +1,23 @@
 """Counts what is wrong on a ranch, for the metrics, and announces the moves that will be overdue."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from typing import NamedTuple
 
+from cuesta.domain.status import AnimalState
+from cuesta.storage.connection.batches import iterate_with_pauses
 from cuesta.storage.connection.database import Database
 from cuesta.storage.edits.progress import fetch_assignment_groups
 from cuesta.storage.notifications.entitlement import HAS_ACCESS, IS_WITHHELD
-from cuesta.storage.plans.herd_states import fetch_herds
+from cuesta.storage.plans.herd_states import fetch_herds, list_herd_ids
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 from cuesta.storage.ranches.transactions import RanchSnapshot, read_ranch
 
 # The function returns the time at which the last collar will have confirmed a version, or None if that is
 # unknown.
 EstimateCompletion = Callable[[int], float | None]
+
+_PAGE_SIZE = 200  # This many herds or edits block the event loop for a few milliseconds.
 
 _SELECT_ROLLOUTS = """
     SELECT edit_id, h.herd_id, paddock_name, due_at, is_delay_announced
@@ -59,7 +63,7 @@ async def check_health(
 ) -> RanchHealth:
     """Return the ranch's counts, and append `move_delayed` once for each edit that will become overdue."""
     async with read_ranch(database, ranch_id, now, reuses_plans=True) as ranch:
-        herds = await fetch_herds(ranch, None)
+        animal_counts = await _count_animals(ranch)
         rollouts = await _list_rollouts(ranch, estimate_completion)
         [(failing_count, suspended_count)] = await ranch.connection.fetch(
             _COUNT_NOTIFICATION_PROBLEMS, ranch_id
@@ -69,13 +73,23 @@ async def check_health(
         if not (rollout.is_delay_announced or rollout.is_overdue):
             await _announce_delay(database, ranch_id, rollout, now)
     return RanchHealth(
-        escaped_count=sum(herd.animal_counts["escaped"] for herd in herds),
-        unfenced_count=sum(herd.animal_counts["unfenced"] for herd in herds),
+        escaped_count=animal_counts["escaped"],
+        unfenced_count=animal_counts["unfenced"],
         overdue_count=sum(rollout.waiting_count for rollout in rollouts if rollout.is_overdue),
         delayed_herd_count=len({rollout.herd_id for rollout in delayed}),
         failing_recipient_count=failing_count,
         suspended_destination_count=suspended_count,
     )
+
+
+async def _count_animals(ranch: RanchSnapshot) -> Counter[AnimalState | None]:
+    counts: Counter[AnimalState | None] = Counter()
+    after = None
+    while herd_ids := await list_herd_ids(ranch, after=after, limit=_PAGE_SIZE):
+        for herd in await fetch_herds(ranch, herd_ids):
+            counts.update(herd.animal_counts)
+        after = herd_ids[-1]
+    return counts
 
 
 async def _list_rollouts(ranch: RanchSnapshot, estimate_completion: EstimateCompletion) -> list[_Rollout]:
@@ -86,11 +100,13 @@ async def _list_rollouts(ranch: RanchSnapshot, estimate_completion: EstimateComp
         row[0] for row in await ranch.connection.fetch(_SELECT_BLOCKED_COLLARS, ranch.ranch_id)
     }
     waiting_groups = defaultdict(list)
-    for group in await fetch_assignment_groups(ranch, [row["edit_id"] for row in rows], with_dev_euis=True):
-        if group.is_due and group.state != "confirmed":
-            waiting_groups[group.edit_id].append(group)
+    for start in range(0, len(rows), _PAGE_SIZE):
+        edit_ids = [row["edit_id"] for row in rows[start : start + _PAGE_SIZE]]
+        for group in await fetch_assignment_groups(ranch, edit_ids, with_dev_euis=True):
+            if group.is_due and group.state != "confirmed":
+                waiting_groups[group.edit_id].append(group)
     rollouts = []
-    for edit_id, herd_id, paddock_name, due_at, is_delay_announced in rows:
+    async for edit_id, herd_id, paddock_name, due_at, is_delay_announced in iterate_with_pauses(rows):
         groups = waiting_groups[edit_id]
         overdue_at = due_at or 0  # It is NULL once the collars have been announced as overdue.
         is_blocked = any(blocked_dev_euis.intersection(group.dev_euis) for group in groups)
