@@ -27,6 +27,7 @@ from cuesta.protocol.report import (
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.collars.escapes import poll_escaped_collars
 from cuesta.storage.collars.incidents import fetch_incidents
 from cuesta.storage.collars.registration import retire_collar
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
@@ -345,6 +346,20 @@ async def test_a_return_ends_an_escape_that_another_owner_has_recorded(collar):
     await collar.send_reports("escaped")
     collar.reconciler = former_owner
     await collar.send_reports(count=2)
+    assert await collar.get_escape_state() == ("contained", 1)
+
+
+@pytest.mark.parametrize("has_polled", [False, True])
+async def test_a_return_is_committed_if_another_node_has_recorded_the_escape(collar, has_polled):
+    owner = collar.reconciler
+    owner.owned_since = owner.escapes_read_at = collar.ranch.now
+    await collar.start_node()
+    await collar.send_reports("escaped")
+    if has_polled:
+        [dev_euis] = (await poll_escaped_collars(collar.ranch.database, [collar.ranch.id])).values()
+        owner.record_stored_escapes(dev_euis, collar.ranch.now)
+    commands = owner.handle_event(collar.build_uplink(), collar.ranch.now)
+    await write_contacts(collar.ranch.database, [commands.escape_contact])
     assert await collar.get_escape_state() == ("contained", 1)
 
 

@@ -45,6 +45,7 @@ from cuesta.reconciler.transfers.delivery import Delivery
 
 # The gateways' copies of an uplink arrive within milliseconds of each other.
 _decode_report = lru_cache(maxsize=256)(decode_report)
+_OWNER_OVERLAP_S = 5.0  # A former owner can commit its last webhooks this long after a takeover.
 
 
 def _read_report(uplink: Uplink) -> Report | None:
@@ -87,6 +88,7 @@ class RanchReconciler:
         self._encoding = settings.encoding
         self.contacts = UnsavedContacts()
         self.owned_since = inf  # From this time on, no other node has handled the ranch's uplinks.
+        self.escapes_read_at = inf  # Every escape that another node had committed by this time is known.
 
     @property
     def collar_count(self) -> int:
@@ -164,6 +166,14 @@ class RanchReconciler:
             if not (is_escaped and collar.active and collar.active.containment is Containment.ESCAPED):
                 collar.observation.needs_challenge = is_escaped
 
+    def record_stored_escapes(self, dev_euis: Sequence[str], read_at: float) -> None:
+        """Record the escapes that were in progress at `read_at`, whichever node has committed them."""
+        self.escapes_read_at = read_at
+        for collar in filter(None, map(self._collars.get, dev_euis)):
+            if not collar.record.is_escaped:
+                collar.record = structs.replace(collar.record, is_escaped=True)
+                collar.order.escaped_at = read_at  # No earlier answer to a challenge proves a return.
+
     def awaits_first_contact(self, dev_eui: str) -> bool:
         """Return whether the collar exists, and none of its contacts is known to be durable."""
         collar = self._collars.get(dev_eui)
@@ -224,6 +234,7 @@ class RanchReconciler:
         received_at = convert_timestamp(uplink.received_at, now)
         collar.plan_time = max(collar.plan_time, now)
         transfer = storage_loss = None
+        previous_returns = collar.order.possible_returns
         if collar.order.is_latest(uplink):
             collar.merge_copy(uplink)
             self._dispatcher.answers.record_copy(collar)
@@ -245,6 +256,9 @@ class RanchReconciler:
             delivery = self._dispatcher.backlog.by_collar.get(uplink.dev_eui)
             is_ignoring = delivery is not None and delivery.is_ignored
             storage_loss = detect_storage_loss(collar, is_ignoring, transfer, report, received_at)
+        if self.escapes_read_at < self.owned_since + _OWNER_OVERLAP_S:
+            for possible_return in set(collar.order.possible_returns).difference(previous_returns):
+                collar.observation.add_unsaved_report(possible_return)
         contact = None
         if collar.observation.unsaved_reports:
             contact = self._build_contact(collar)

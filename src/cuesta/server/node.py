@@ -32,6 +32,7 @@ from cuesta.server.overload import (
     TICK_INTERVAL_S,
 )
 from cuesta.server.ranches import contact_writes, periodic_writes
+from cuesta.server.ranches.escapes import ESCAPE_POLL_INTERVAL_S, poll_escapes
 from cuesta.server.ranches.foreign_versions import FOREIGN_VERSION_INTERVAL_S, check_foreign_versions
 from cuesta.server.ranches.groups import GroupRunner
 from cuesta.server.ranches.owner_view import RANCH_VIEW_PROCEDURE, SURVEY_PROCEDURE, OwnerView, RanchQuery
@@ -236,6 +237,7 @@ class Node:
             (self._send_heartbeats, HEARTBEAT_INTERVAL_S),
             (self._update_placement, coordinator.UPDATE_INTERVAL_S),
             (self._poll_store, POLL_INTERVAL_S),
+            (self._poll_escapes, ESCAPE_POLL_INTERVAL_S),
             (self._measure_clock_skew, MEASUREMENT_INTERVAL_S),
             (self._renew_registration, REGISTRATION_INTERVAL_S),
             (self._check_foreign_versions, FOREIGN_VERSION_INTERVAL_S),
@@ -339,6 +341,9 @@ class Node:
     def _handle_ranch_change(self, ranch: LoadedRanch) -> None:
         self.queue_writers.start_removals(ranch)
         self._group_runner.start_timer(ranch)
+
+    async def _poll_escapes(self) -> None:
+        await poll_escapes(self.database, self.ranches, self.clock)
 
     async def _check_foreign_versions(self) -> None:
         await check_foreign_versions(self.database, self.ranches, self.clock)

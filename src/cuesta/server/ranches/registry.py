@@ -238,7 +238,9 @@ class Ranches:
         self.owned_counts = len(owned), sum(ranch.reconciler.collar_count for ranch in owned)
 
     def _create_reconciler(self, ranch_id: str) -> RanchReconciler:
-        return RanchReconciler(self._settings.delivery, self.gateways[ranch_id])
+        reconciler = RanchReconciler(self._settings.delivery, self.gateways[ranch_id])
+        reconciler.escapes_read_at = -inf
+        return reconciler
 
     def _get_or_add(self, ranch_id: str) -> LoadedRanch:
         ranch = self._ranches.get(ranch_id)

@@ -11,7 +11,7 @@ from cuesta.domain.escapes import ContainmentLog, Escape
 from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.records import ContainmentReport
 from cuesta.protocol.report import Containment
-from cuesta.storage.connection.database import Connection
+from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.ranches.event_log import NewEvent
 
 # A late report is compared with the stored reports from this long before its timestamp.
@@ -126,6 +126,15 @@ async def record_escapes(
         for escape in escapes[dev_eui]
         if escape.incident_id is None
     ]
+
+
+async def poll_escaped_collars(database: Database, ranch_ids: Sequence[str]) -> dict[str, list[str]]:
+    """Return the DevEUIs with an escape in progress, by ranch id."""
+    query = """
+        SELECT ranch_id, array_agg(dev_eui) FROM incidents JOIN collars USING (dev_eui)
+        WHERE ended_at = 'Infinity' AND kind = 'escaped' AND ranch_id = ANY ($1) GROUP BY ranch_id
+    """
+    return {row[0]: row[1] for row in await database.poll(query, ranch_ids)}
 
 
 async def record_lost_returns(connection: Connection) -> None:
