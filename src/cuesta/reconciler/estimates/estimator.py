@@ -12,7 +12,7 @@ from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.transfers.delivery import Delivery
 
 SAMPLE_SIZE = 28  # This many collars are sampled for each batch of versions.
-# More versions than this are estimated in batches of consecutive ones, which bounds the time on the event loop.
+# More versions than this are estimated in batches, which bounds the time on the event loop.
 MAX_BATCH_COUNT = 64
 _CACHE_LIFETIME_S = 10.0
 _SILENCE_S = 3600.0  # A collar unheard for this long since its assignment is not waited for.
