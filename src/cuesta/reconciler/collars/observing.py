@@ -66,7 +66,8 @@ def observe_earlier_report(collar: CollarState, uplink: Uplink, report: Report, 
     order, timestamp = collar.order, uplink.received_at
     session = crc32(uplink.session_id.encode())
     is_duplicate = order.is_duplicate(uplink, session)
-    if is_duplicate and report.active.containment is not Containment.ESCAPED:
+    # Without `escaped_at`, release 0.2.0 accepted the escaped report. It raised the event, but had no log.
+    if is_duplicate and not (report.active.containment is Containment.ESCAPED and order.escaped_at):
         return
     # A counter that was reset after the latest uplink cannot have risen above this one.
     max_reset_counter = MAX_FRAME_GAP + max(now - order.reported_at, 0) / _MIN_REPORT_INTERVAL_S
