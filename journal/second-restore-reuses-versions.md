@@ -13,6 +13,9 @@ ahead of the ceiling, so the backup itself can be above both. The allowance was 
 It is now set after the migrations, so that it includes a counter which a migration has repaired. The refusal of a replaced database
 that is over 20,000 versions ahead is gone: urgent edits can cause that, and continuing above its versions is always safe.
 
+Migration `0043_reused_versions` repairs a counter that 0.3.0 has lowered, and has each plan with an ambiguous version issued again.
+
 **Cost.** The floor is common to all ranches, so one ranch's lead uses up as much of the others' allowance.
 
-**Test.** `test_second_restore_continues_above_the_versions_of_its_backup` in `tests/storage/test_backup.py`.
+**Test.** `test_second_restore_continues_above_the_versions_of_its_backup` in `tests/storage/test_backup.py`, and
+`test_version_that_a_second_restore_has_reused_is_replaced` in `tests/plans/test_upgrade_repairs.py`.

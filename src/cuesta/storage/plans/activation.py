@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from cuesta.domain.schedules import MIN_MOVE_HORIZON, Schedule
+from cuesta.domain.schedules import MIN_MOVE_HORIZON, OVERTAKEN_MOVE_KEY, Schedule
 from cuesta.storage.connection.database import Connection
 
 OVERDUE_AFTER_S = 3600  # Farmers plan on an hour for a rollout.
@@ -43,6 +43,8 @@ async def activate_due_moves(
     rows = await connection.fetch(query, ranch_id)
     for cohort_id, herd_key, versions, start_times, move_keys, last_move_at in rows:
         schedule = Schedule(versions, start_times, move_keys).advance(plan_time)
+        if OVERTAKEN_MOVE_KEY in move_keys:  # A migration has invalidated the versions.
+            herd_keys.add(herd_key)
         if schedule.versions[0] != versions[0]:
             updates.append((cohort_id, herd_key, revision, *schedule))
             due_versions += [version for version in versions[1:] if version <= schedule.versions[0]]
