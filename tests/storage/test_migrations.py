@@ -1,12 +1,16 @@
 """Migrations are identified by their ids, not by their positions."""
 
+import json
 import shutil
+import zipfile
 
 import pytest
 
+from cuesta.storage.connection import primary
 from cuesta.storage.errors import BackupError
 from cuesta.storage.maintenance import schema
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
+from cuesta.storage.maintenance.backup_files import open_backup_file
 from cuesta.storage.maintenance.upgrade import is_schema_current, migrate
 from tests.support.storage import FLEET_KEY
 
@@ -65,3 +69,34 @@ async def test_a_restore_keeps_the_column_order_of_the_backup(
         await restore_backup(
             open_database(create_database()), tmp_path / "backup.zip", replace=False, fleet_key=FLEET_KEY
         )
+
+
+async def test_only_an_idle_migration_times_out(
+    migration_directory, open_database, database_url, monkeypatch
+):
+    await migrate(open_database(database_url))
+    monkeypatch.setitem(primary._SERVER_SETTINGS, "statement_timeout", "1s")
+    (migration_directory / "0008_slow.sql").write_text(
+        """CREATE TABLE timeouts AS SELECT name FROM pg_settings, pg_sleep(1.5)
+        WHERE name ~ '^(statement|transaction|idle_in_transaction_session)_timeout' AND setting <> '0'"""
+    )
+    await migrate(database := open_database(database_url))
+    assert await database.fetch("TABLE timeouts") == [("idle_in_transaction_session_timeout",)]
+
+
+async def test_a_backup_that_release_0_2_wrote_of_a_later_schema_restores(database, ranch, tmp_path):
+    async def restore_with_manifest(**fields):
+        with (
+            open_backup_file(tmp_path / "backup.zip", FLEET_KEY) as source,
+            zipfile.ZipFile(tmp_path / "old.zip", "w") as archive,
+        ):
+            for name in set(source.namelist()) - {"manifest.json"}:
+                archive.writestr(name, source.read(name))
+            archive.writestr("manifest.json", json.dumps(json.loads(source.read("manifest.json")) | fields))
+        await restore_backup(database, tmp_path / "old.zip", replace=True, fleet_key=FLEET_KEY)
+
+    manifest = await write_backup(database, tmp_path / "backup.zip", FLEET_KEY)
+    await restore_with_manifest(migration_ids=None)
+    assert len(await ranch.list_collars()) == 5
+    with pytest.raises(BackupError, match="migrations of a later release"):
+        await restore_with_manifest(migration_ids=None, schema_version=manifest.schema_version + 1)

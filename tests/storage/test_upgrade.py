@@ -9,7 +9,7 @@ import pytest
 
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.operations.backup import forget_node, prune_database, restore_database
-from cuesta.cli.operations.cluster import remove_previous_nodes
+from cuesta.cli.operations.cluster import migrate_database
 from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.cluster.tasks import wait_until
 from cuesta.server.runtime.migration import RETRY_INTERVAL_S, has_node_exited
@@ -94,7 +94,7 @@ async def test_cluster_waits_for_a_paused_node_but_not_for_its_own_crashed_nodes
             assert not await is_schema_current(database)
             paused.close()
 
-        cluster = LocalCluster(ClusterConfig(tmp_path, 1, 1, on_database_ready=remove_previous_nodes))
+        cluster = LocalCluster(ClusterConfig(tmp_path, 1, 1, on_database_ready=migrate_database))
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(stop_paused_node())
             async with cluster:

@@ -15,8 +15,8 @@ from cuesta.cluster.local import MAX_NODE_COUNT, ClusterConfig, LocalCluster
 from cuesta.cluster.tasks import wait_until
 from cuesta.deploy.errors import ClusterError
 from cuesta.storage.connection.database import Database
-from cuesta.storage.errors import StoreUnavailableError
-from cuesta.storage.maintenance.upgrade import remove_outdated_nodes
+from cuesta.storage.errors import SchemaError, StoreUnavailableError
+from cuesta.storage.maintenance.upgrade import migrate, remove_outdated_nodes
 
 app = typer.Typer()
 
@@ -42,15 +42,18 @@ def start_cluster(
             node_count,
             database_node_count,
             environment,
-            on_database_ready=remove_previous_nodes,
+            on_database_ready=migrate_database,
         )
         asyncio.run(_run_until_signal(config))
     except ClusterError as error:
         raise CommandError(str(error)) from None
 
 
-async def remove_previous_nodes(cluster: LocalCluster) -> None:
-    """No node of the directory's previous run can block a migration, even if another program has its port."""
+async def migrate_database(cluster: LocalCluster) -> None:
+    """Migrate before the nodes start, because a large database takes longer than their readiness timeout.
+
+    No node of the directory's previous run can block the migration, even if another program has its port.
+    """
 
     async def has_removed_nodes() -> bool:
         with contextlib.suppress(StoreUnavailableError):
@@ -58,9 +61,11 @@ async def remove_previous_nodes(cluster: LocalCluster) -> None:
             return True
         return False
 
-    if addresses := cluster.context.network.list_abandoned_addresses():
-        async with Database(cluster.database.url) as database:
-            await wait_until("the database accepts writes", has_removed_nodes)
+    addresses = cluster.context.network.list_abandoned_addresses()
+    async with Database(cluster.database.url) as database:
+        await wait_until("the database accepts writes", has_removed_nodes)
+        with contextlib.suppress(SchemaError, StoreUnavailableError):  # The nodes repeat or report it.
+            await migrate(database)
 
 
 async def _run_until_signal(config: ClusterConfig) -> None:

@@ -21,9 +21,9 @@ from cuesta.storage.maintenance.restored_airtime import mark_airtime_lost
 from cuesta.storage.maintenance.restored_destinations import suspend_unknown_destinations
 from cuesta.storage.maintenance.restored_tokens import suspend_unknown_tokens
 from cuesta.storage.maintenance.schema import (
-    NUMBERED_MIGRATION_IDS,
     apply_migrations,
     list_applied_migration_ids,
+    list_first_migration_ids,
     list_migration_ids,
     list_unknown_migration_ids,
 )
@@ -127,7 +127,7 @@ async def _list_tables(connection: Connection) -> dict[str, list[str]]:
 
 async def _create_schema(connection: Connection, manifest: Manifest) -> None:
     """Apply the backup's migrations in their original order, because COPY matches columns by position."""
-    backup_ids = manifest.migration_ids or list(NUMBERED_MIGRATION_IDS[: manifest.schema_version])
+    backup_ids = manifest.migration_ids or list_first_migration_ids(manifest.schema_version)
     if unknown_ids := list_unknown_migration_ids(backup_ids):
         raise BackupError(
             f"the backup has migrations of a later release ({', '.join(unknown_ids)}); "

@@ -36,6 +36,15 @@ def list_migration_ids() -> list[str]:
     return sorted(name.removesuffix(".sql") for name in names if name.endswith(".sql"))
 
 
+def list_first_migration_ids(count: int) -> list[str]:
+    """Return the migrations of a released schema of which only their `count` is known.
+
+    The backup command of release 0.2.0 records no more, even of a database that a later release has migrated.
+    """
+    migration_ids = list(dict.fromkeys([*NUMBERED_MIGRATION_IDS, *list_migration_ids()]))
+    return migration_ids[:count] + [f"number {index + 1}" for index in range(len(migration_ids), count)]
+
+
 def list_unknown_migration_ids(migration_ids: Sequence[str]) -> list[str]:
     """Return those of `migration_ids` that this release does not contain."""
     return sorted(set(migration_ids) - set(list_migration_ids()))

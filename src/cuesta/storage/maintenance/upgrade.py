@@ -7,7 +7,7 @@ its registration when it exits; after a crash, a caller that knows of the exit d
 
 from collections.abc import Callable, Collection
 
-from cuesta.storage.connection.database import BULK_TIMEOUT_S, Connection, Database
+from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.connection.nodes import list_nodes, remove_node
 from cuesta.storage.errors import SchemaError
 from cuesta.storage.maintenance.schema import (
@@ -27,8 +27,12 @@ class OutdatedNodesError(SchemaError):
 
 
 async def migrate(database: Database) -> None:
-    """Bring the schema up to date in one transaction. Any number of nodes may call this concurrently."""
-    async with database.write(BULK_TIMEOUT_S) as connection:
+    """Bring the schema up to date in one transaction. Any number of nodes may call this concurrently.
+
+    The duration grows with the data, so only an idle session times out. That releases a paused node's locks.
+    """
+    async with database.write(timeout_s=None) as connection:
+        await connection.execute("SET LOCAL idle_in_transaction_session_timeout TO DEFAULT")
         await exclude_outdated_nodes(connection)
         await apply_migrations(connection, list_migration_ids())
 
