@@ -1,8 +1,11 @@
 """Migrations complete what earlier releases did not record, and repair what they recorded wrongly."""
 
+from datetime import datetime
+
 import pytest
 
 from cuesta.protocol.report import Containment
+from cuesta.storage.collars.incidents import record_lost_period
 from cuesta.storage.maintenance.schema import MIGRATION_DIRECTORY
 
 FORGET_REVERTED_CHANGES = """
@@ -75,6 +78,18 @@ async def test_warning_of_an_earlier_release_suppresses_the_unfenced_event(farme
         )
     events = (await farmer.get("/events"))["items"]
     assert [each["dev_eui"] for each in events if each["type"] == "animal_unfenced"] == [collars[1]]
+
+
+async def test_lost_period_from_the_installations_creation_is_shortened(farmer):
+    async with farmer.ranch.database.write() as connection:
+        created_at = await connection.fetchval("SELECT created_at FROM installation")
+        await record_lost_period(connection, created_at.timestamp())
+        await connection.execute("UPDATE incidents SET ended_at = ended_at + 60")
+    await repeat_migration(farmer, "0044_lost_periods")
+    [(lost_since,)] = await farmer.ranch.database.fetch(
+        "SELECT lost_since FROM restores UNION SELECT started_at FROM incidents WHERE kind = 'unrecorded'"
+    )
+    assert lost_since >= datetime.fromisoformat(farmer.first_edit["created_at"]).timestamp()
 
 
 async def test_version_that_a_second_restore_has_reused_is_replaced(farmer, collars):

@@ -5,6 +5,7 @@ import resource
 import stat
 import zipfile
 from contextlib import suppress
+from unittest.mock import Mock
 
 import pyrage
 import pytest
@@ -174,6 +175,22 @@ async def test_version_that_no_restore_can_have_lost_does_not_end_synced(databas
     await restore_backup(database, backup_path, replace=True, fleet_key=FLEET_KEY)
     await write_contacts(database, [build_contact(COW_1, START + 1, **{field: MAX_VERSION})])
     assert (await ranch.get_collar(COW_1)).status == "synced"
+
+
+async def test_archive_restore_after_a_clean_stop_loses_only_the_time_since_the_last_write(database, ranch):
+    async with database.write() as connection:
+        await connection.execute("UPDATE installation SET created_at = to_timestamp($1)", START)
+    await write_contacts(database, [build_contact(COW_1, START + HOUR)])
+    await finish_archive_restore(database)
+    assert await database.fetch("SELECT lost_since FROM restores") == [(START + HOUR,)]
+
+
+async def test_interrupt_after_the_commit_does_not_hide_the_restore(
+    database_url, backup_path, monkeypatch, capsys
+):
+    monkeypatch.setattr("cuesta.cli.operations.backup.time", Mock(sleep=Mock(side_effect=KeyboardInterrupt)))
+    await asyncio.to_thread(restore_database, backup_path, database_url, True, FLEET_KEY.hex())
+    assert "Restored 1 ranch" in capsys.readouterr().out
 
 
 async def test_damaged_backup_changes_nothing(database, ranch, backup_path):

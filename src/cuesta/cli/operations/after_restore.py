@@ -15,6 +15,7 @@ from cuesta.storage.connection.database import Database
 from cuesta.storage.maintenance.restored_airtime import backdate_airtime_loss, fetch_airtime_lost_at
 from cuesta.storage.maintenance.restored_destinations import (
     SuspendedDestination,
+    list_stopped_destinations,
     list_suspended_destinations,
     reinstate_destinations,
     remove_suspended_destinations,
@@ -39,7 +40,7 @@ def guide_after_restore(database_url: DatabaseUrlOption) -> None:
     steps = {
         "Airtime": _review_airtime,
         "Tokens": _review_tokens,
-        "Notifications": _review_destinations,
+        "Notifications": _review_notifications,
         "Fences": _review_herds,
     }
     remaining_titles = []
@@ -86,6 +87,7 @@ def restore_destinations(
         print_table(_DESTINATION_COLUMNS, destinations)
     else:
         print("No destination is suspended.")
+    _print_stopped_destinations(database_url)
 
 
 def restore_tokens(
@@ -128,13 +130,34 @@ def _review_tokens(database_url: str) -> bool:
     if (valid_ids := _select_valid_ids(_TOKEN_COLUMNS, tokens)) is None:
         return False
 
-    async def save_selection(database: Database) -> None:
-        await reinstate_tokens(database, valid_ids)
-        await revoke_suspended_tokens(database)
+    async def save_selection(database: Database) -> list[str]:
+        await revoke_suspended_tokens(database, [token.id for token in tokens if token.id not in valid_ids])
+        token_ids = [token.id for token in await list_suspended_tokens(database) if token.id in valid_ids]
+        return await reinstate_tokens(database, token_ids)
 
-    run_operation(database_url, "Saving", save_selection)
-    print(f"Reinstated {len(valid_ids):,}, and revoked {len(tokens) - len(valid_ids):,}.")
+    active_ids = run_operation(database_url, "Saving", save_selection)
+    print(f"Reinstated {len(active_ids):,}, and revoked {len(tokens) - len(active_ids):,}.")
+    if ended_tokens := [token for token in tokens if token.id in valid_ids and token.id not in active_ids]:
+        print(
+            "These have ended too, because an ended token created them, or because they are invitations that "
+            "may have been used. Invite these people again."
+        )
+        print_table(["Token", *_TOKEN_COLUMNS[1:]], ended_tokens)
     return True
+
+
+def _review_notifications(database_url: str) -> bool:
+    is_complete = _review_destinations(database_url)
+    _print_stopped_destinations(database_url)
+    return is_complete
+
+
+def _print_stopped_destinations(database_url: str) -> None:
+    if destinations := run_operation(database_url, "Reading destinations", list_stopped_destinations):
+        print("These destinations get no alerts until an owner assigns them, or their person has access.")
+        reasons = {False: "Its person has no access", True: "It is unassigned, and someone has lost access"}
+        rows = [(name, service, reasons[has_access]) for name, service, has_access in destinations]
+        print_table(["Destination", "Service", "Reason"], rows)
 
 
 def _review_destinations(database_url: str) -> bool:

@@ -1,6 +1,8 @@
 """``cuesta backup``, ``cuesta restore`` and the other commands that connect directly to the database."""
 
-import asyncio
+import sys
+import time
+from contextlib import suppress
 from datetime import timedelta
 from pathlib import Path
 from typing import Annotated
@@ -49,15 +51,16 @@ def restore_database(
 ) -> None:
     """Restore a backup, and advance every version counter beyond any version issued since."""
     key = _parse_fleet_key(fleet_key)
-
-    async def restore(database: Database) -> Manifest:
-        manifest = await restore_backup(database, file, replace=replace, fleet_key=key)
-        await asyncio.sleep(VERSION_INTERVAL_S)  # The next restore then gets a higher ceiling.
-        return manifest
-
-    manifest = run_operation(database_url, "Restoring", restore)
+    manifest = run_operation(
+        database_url,
+        "Restoring",
+        lambda database: restore_backup(database, file, replace=replace, fleet_key=key),
+    )
     print(f"Restored {_describe_contents(manifest)} from {manifest.taken_at:%Y-%m-%d %H:%M:%S %Z}.")
     print("Now run `cuesta after-restore`. Tokens, notifications and deliveries can be suspended until then.")
+    sys.stdout.flush()
+    with suppress(KeyboardInterrupt):
+        time.sleep(VERSION_INTERVAL_S)  # The next restore then gets a higher ceiling.
 
 
 def prune_database(

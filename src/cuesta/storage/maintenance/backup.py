@@ -31,6 +31,14 @@ from cuesta.storage.maintenance.upgrade import exclude_outdated_nodes
 from cuesta.storage.plans.versions import VERSION_CEILING
 
 _MANIFEST_NAME = "manifest.json"
+# The recovery of an idle database replays no commit. Contacts and changes have times of the nodes' clocks.
+_SELECT_LAST_WRITE_TIME = """
+    SELECT greatest(
+        pg_last_xact_replay_timestamp(), created_at, (SELECT max(seen_at) FROM nodes),
+        (SELECT to_timestamp(max(seen_at)) FROM contacts WHERE to_timestamp(seen_at) <= now()),
+        (SELECT to_timestamp(max(saved_at)) FROM changes WHERE to_timestamp(saved_at) <= now())
+    ) FROM installation
+"""
 
 
 class Manifest(msgspec.Struct, frozen=True):
@@ -88,9 +96,7 @@ async def finish_archive_restore(database: Database) -> None:
     """Make a database safe to serve after a point-in-time recovery."""
     async with database.write(timeout_s=None) as connection:
         await apply_migrations(connection, list_migration_ids())
-        written_at = await connection.fetchval(
-            "SELECT greatest(created_at, (SELECT max(seen_at) FROM nodes)) FROM installation"
-        )
+        written_at = await connection.fetchval(_SELECT_LAST_WRITE_TIME)
         await _advance_counters(connection, written_at, 0)
         await record_lost_period(connection, written_at.timestamp())
         await suspend_unknown_tokens(connection)

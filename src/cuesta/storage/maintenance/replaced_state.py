@@ -1,6 +1,6 @@
 """What a restore keeps of the database that it replaces.
 
-That is keys, access, notification URLs, airtime and the order of each collar's uplinks.
+That is keys, access, notification destinations, airtime and the order of each collar's uplinks.
 """
 
 from dataclasses import dataclass
@@ -8,6 +8,7 @@ from typing import Self
 
 from cuesta.storage.connection.database import Connection
 from cuesta.storage.maintenance.keys import FleetKeyError, verify_fleet_key
+from cuesta.storage.maintenance.replaced_rows import ReplacedRows
 from cuesta.storage.maintenance.restored_airtime import keep_replaced_airtime
 from cuesta.storage.maintenance.restored_destinations import suspend_unknown_destinations
 from cuesta.storage.maintenance.restored_tokens import suspend_unknown_tokens
@@ -55,8 +56,16 @@ class ReplacedState:
             )""",
             self.installation,
         )
-        await suspend_unknown_tokens(connection, self.tokens)
-        await suspend_unknown_destinations(connection, self.destinations)
+        # Another installation's tokens get no access. Before release 0.3.0, no token had a person.
+        adds_rows = await connection.fetchval(
+            """SELECT EXISTS (
+                SELECT FROM json_populate_recordset(NULL::installation, $1::text::json) replaced
+                JOIN installation USING (created_at) WHERE replaced.has_uplink_orders IS NOT NULL
+            )""",
+            self.installation,
+        )
+        await suspend_unknown_tokens(connection, ReplacedRows(self.tokens, adds_rows))
+        await suspend_unknown_destinations(connection, ReplacedRows(self.destinations, adds_rows))
         await keep_replaced_airtime(
             connection, self.installation, self.airtime_charges, self.airtime_reserves
         )

@@ -1,6 +1,6 @@
 """A restore must not send events to a destination that was removed after the backup.
 
-A destination keeps the URL and state that it had in the replaced database. Any other is suspended: its cursor
+A destination keeps the settings that it had in the replaced database. Any other is suspended: its cursor
 stays where it is, and retains the later events, until the operator reinstates or removes it.
 """
 
@@ -9,6 +9,8 @@ from typing import NamedTuple
 
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import NotFoundError
+from cuesta.storage.maintenance.replaced_rows import NO_ROWS, ReplacedRows
+from cuesta.storage.notifications.entitlement import HAS_ACCESS, IS_WITHHELD
 from cuesta.storage.notifications.recipients import add_placeholders, delete_unused_recipients
 
 _QUALIFIED_ID = "ranch_id || '/' || destination_id"
@@ -19,19 +21,16 @@ class SuspendedDestination(NamedTuple):
     service: str
 
 
-async def suspend_unknown_destinations(connection: Connection, known_states: str = "[]") -> None:
-    """`known_states` is a JSON array of the rows that the restore has replaced."""
-    await connection.execute("UPDATE destinations SET is_suspended = true WHERE url IS NOT NULL")
+class StoppedDestination(NamedTuple):
+    qualified_id: str
+    service: str
+    has_access: bool  # If this is true, its events are withheld. Otherwise they are discarded.
+
+
+async def suspend_unknown_destinations(connection: Connection, replaced: ReplacedRows = NO_ROWS) -> None:
     await connection.execute(
-        """
-        UPDATE destinations d SET url = known.url, service = known.service,
-            webhook_secret = known.webhook_secret, is_suspended = known.is_suspended,
-            person_id = coalesce(known.person_id, d.person_id),
-            unassigned_since = coalesce(known.unassigned_since, d.unassigned_since)
-        FROM json_populate_recordset(NULL::destinations, $1::text::json) known
-        WHERE (d.ranch_id, d.destination_id) = (known.ranch_id, known.destination_id)
-        """,
-        known_states,
+        f"UPDATE destinations SET is_suspended = true WHERE url IS NOT NULL AND {_QUALIFIED_ID} <> ALL ($1)",
+        await replaced.merge_into_table(connection, "destinations", ["ranch_id", "destination_id"]),
     )
     await delete_unused_recipients(connection)
     await add_placeholders(connection)
@@ -40,6 +39,13 @@ async def suspend_unknown_destinations(connection: Connection, known_states: str
 async def list_suspended_destinations(database: Database) -> list[SuspendedDestination]:
     query = f"SELECT {_QUALIFIED_ID}, service FROM destinations WHERE is_suspended ORDER BY 1"
     return [SuspendedDestination(*row) for row in await database.fetch(query)]
+
+
+async def list_stopped_destinations(database: Database) -> list[StoppedDestination]:
+    """Return the destinations that get no alerts, although they are not suspended."""
+    query = f"""SELECT {_QUALIFIED_ID}, service, {HAS_ACCESS} FROM destinations d
+        WHERE url IS NOT NULL AND NOT is_suspended AND (NOT {HAS_ACCESS} OR {IS_WITHHELD}) ORDER BY 1"""
+    return [StoppedDestination(*row) for row in await database.fetch(query)]
 
 
 async def reinstate_destinations(database: Database, qualified_ids: Sequence[str]) -> None:

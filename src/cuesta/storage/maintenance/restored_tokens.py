@@ -9,7 +9,15 @@ from typing import NamedTuple
 
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import NotFoundError
-from cuesta.storage.people.tokens import TOKEN_COLUMNS, TokenRecord, log_token_changes
+from cuesta.storage.maintenance.replaced_rows import NO_ROWS, ReplacedRows
+from cuesta.storage.people.access_changes import list_exposed_token_ids, revoke_with_descendants
+from cuesta.storage.people.tokens import TOKEN_COLUMNS, TokenRecord, lock_tokens, log_token_changes
+
+# The replaced database can come from an earlier backup, and lack this one's revocation or acceptance.
+_IS_REPLACED_ROW_CURRENT = """(restored.revoked_at IS NULL OR restored.is_suspended) AND (
+    restored.token_hash IS NULL OR replaced.token_hash IS NOT NULL
+    OR (replaced.revoked_at IS NOT NULL AND replaced.is_suspended IS NOT TRUE)
+)"""
 
 
 class SuspendedToken(NamedTuple):
@@ -19,20 +27,16 @@ class SuspendedToken(NamedTuple):
     role: str
 
 
-async def suspend_unknown_tokens(connection: Connection, known_states: str = "[]") -> None:
-    """`known_states` is a JSON array of the rows that the restore has replaced."""
+async def suspend_unknown_tokens(connection: Connection, replaced: ReplacedRows = NO_ROWS) -> None:
+    query = "SELECT ARRAY(SELECT token_id::text FROM tokens WHERE revoked_at IS NULL OR is_suspended)"
+    unrevoked_ids = set(await connection.fetchval(query))
+    known_ids = await replaced.merge_into_table(connection, "tokens", ["token_id"], _IS_REPLACED_ROW_CURRENT)
+    revoked_ids = unrevoked_ids.difference(await connection.fetchval(query))
     await connection.execute(
-        "UPDATE tokens SET revoked_at = now(), is_suspended = true WHERE revoked_at IS NULL"
-    )
-    await connection.execute(
-        """
-        UPDATE tokens SET revoked_at = known.revoked_at, is_suspended = known.is_suspended IS TRUE,
-            role = coalesce(known.role, tokens.role),
-            token_hash = known.token_hash  -- An accepted invitation must not become usable again.
-        FROM json_populate_recordset(NULL::tokens, $1::text::json) known
-        WHERE tokens.token_id = known.token_id
-        """,
-        known_states,
+        """UPDATE tokens SET revoked_at = coalesce(revoked_at, now()), is_suspended = token_id <> ALL ($2)
+        WHERE token_id = ANY ($1)""",
+        unrevoked_ids.difference(known_ids),
+        await list_exposed_token_ids(connection, revoked_ids),
     )
 
 
@@ -41,25 +45,30 @@ async def list_suspended_tokens(database: Database) -> list[SuspendedToken]:
     return [SuspendedToken(*row) for row in await database.fetch(query)]
 
 
-async def reinstate_tokens(database: Database, token_ids: Sequence[str]) -> None:
-    """Reinstate all of `token_ids`, or none. A pending invitation may have been used, so it expires."""
+async def reinstate_tokens(database: Database, token_ids: Sequence[str]) -> list[str]:
+    """Reinstate all of `token_ids`, or none.
+
+    A pending invitation may have been used, so it expires. Return the ids of the others.
+    """
     async with database.write() as connection:
         rows = await connection.fetch(
             f"""
             UPDATE tokens SET revoked_at = NULL, is_suspended = false,
                 invitation_expires_at = CASE WHEN token_hash IS NULL THEN now() ELSE invitation_expires_at END
-            WHERE is_suspended AND token_id::text = ANY ($1) RETURNING {TOKEN_COLUMNS}
+            WHERE is_suspended AND token_id::text = ANY ($1) RETURNING {TOKEN_COLUMNS}, token_hash
             """,
             token_ids,
         )
         if unknown_ids := set(token_ids) - {row[0] for row in rows}:
             raise NotFoundError(f"no suspended token has the id {', '.join(sorted(unknown_ids))}")
-        await log_token_changes(connection, None, "token_reinstated", [TokenRecord(*row) for row in rows])
-
-
-async def revoke_suspended_tokens(database: Database) -> None:
-    async with database.write() as connection:
-        rows = await connection.fetch(
-            f"UPDATE tokens SET is_suspended = false WHERE is_suspended RETURNING {TOKEN_COLUMNS}"
+        await log_token_changes(
+            connection, None, "token_reinstated", [TokenRecord(*row[:-1]) for row in rows]
         )
-        await log_token_changes(connection, None, "token_revoked", [TokenRecord(*row) for row in rows])
+    return [row["id"] for row in rows if row["token_hash"]]
+
+
+async def revoke_suspended_tokens(database: Database, token_ids: Sequence[str]) -> None:
+    """Revoke `token_ids` permanently, with every secret that their holders can have obtained."""
+    async with database.write() as connection:
+        await lock_tokens(connection, None)
+        await revoke_with_descendants(connection, token_ids, None)

@@ -3,7 +3,7 @@
 In each function, `caller_id` is the id of the token that made the request, or None for the administrator.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import NotFoundError
@@ -64,7 +64,18 @@ async def set_role(
 async def revoke_with_descendants(
     connection: Connection, token_ids: Sequence[str], caller_id: str | None
 ) -> None:
-    """Revoke tokens and, recursively, every secret that their holder can have obtained, except the caller's.
+    rows = await connection.fetch(
+        f"""UPDATE tokens SET revoked_at = coalesce(revoked_at, now()), is_suspended = false
+        WHERE token_id = ANY ($1) AND (revoked_at IS NULL OR is_suspended) RETURNING {TOKEN_COLUMNS}""",
+        await list_exposed_token_ids(connection, token_ids, caller_id),
+    )
+    await log_token_changes(connection, caller_id, "token_revoked", [TokenRecord(*row) for row in rows])
+
+
+async def list_exposed_token_ids(
+    connection: Connection, token_ids: Collection[str], caller_id: str | None = None
+) -> list[str]:
+    """Return `token_ids` and, recursively, each token that their holder can have obtained, but the caller's.
 
     Those are the tokens and open invitations that they created, and their person's devices that they
     signed in.
@@ -78,13 +89,11 @@ async def revoke_with_descendants(
             WHERE ({_IS_KNOWN_TO_CREATOR} OR child.person_id = exposed.person_id)
                 AND child.token_id IS DISTINCT FROM $2
         )
-        UPDATE tokens SET revoked_at = coalesce(revoked_at, now()), is_suspended = false
-        WHERE token_id IN (SELECT token_id FROM exposed) AND (revoked_at IS NULL OR is_suspended)
-        RETURNING {TOKEN_COLUMNS}""",
+        SELECT token_id::text FROM exposed""",
         token_ids,
         caller_id,
     )
-    await log_token_changes(connection, caller_id, "token_revoked", [TokenRecord(*row) for row in rows])
+    return [row["token_id"] for row in rows]
 
 
 async def _lock_selected_tokens(
