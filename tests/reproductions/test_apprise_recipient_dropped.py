@@ -6,7 +6,7 @@ from tests.reproductions.support.ranch_actions import report_escape
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.receivers import MailServer, get_destination
 from tests.reproductions.support.responses import select_fields
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 QUERIES = (
     ["to=ana@farm.test,luis@farm.test"]
@@ -38,6 +38,5 @@ def find_violations(cluster):
             )
 
 
-@mark_open_bug()
 def test_apprise_recipient_dropped(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

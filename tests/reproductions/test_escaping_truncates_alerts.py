@@ -17,7 +17,7 @@ from tests.reproductions.support.receivers import Receiver, add_destination, get
 from tests.reproductions.support.responses import select_fields
 from tests.reproductions.support.shapes import build_line, build_paddock
 from tests.reproductions.support.times import wait_until
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 ANIMAL_COUNT = 60
 EAR_TAG_FORMAT = "ES 0810 {:04d}" if IS_CONTROL else "ES-0810-{:04d}"
@@ -60,6 +60,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_escaping_truncates_alerts(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -14,7 +14,7 @@ from tests.reproductions.support.ranch_actions import create_fenced_ranch, repor
 from tests.reproductions.support.receivers import Receiver, add_destination, get_destination
 from tests.reproductions.support.responses import select_fields
 from tests.reproductions.support.times import wait_until
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -38,6 +38,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_push_redirect_counts_as_delivery(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

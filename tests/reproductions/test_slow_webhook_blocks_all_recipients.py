@@ -17,7 +17,7 @@ from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.receivers import Receiver, add_destination, get_destination
 from tests.reproductions.support.responses import select_fields
 from tests.reproductions.support.times import wait_until
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 SLOW_RANCH_COUNT = 6
 SLOT_COUNT, LEASE_S = 32, 21
@@ -55,7 +55,6 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_slow_webhook_blocks_all_recipients():
     with start_cluster() as cluster:
         assert_no_violations(find_violations(cluster))

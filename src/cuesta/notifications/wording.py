@@ -2,7 +2,7 @@
 
 import tomllib
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from datetime import datetime
 from functools import cache
 from importlib.resources import files
@@ -40,9 +40,14 @@ class _Item(NamedTuple):
 
 
 def compose_message(
-    notification: Notification, language: str, size_limit: int, *, is_plain_text: bool = False
+    notification: Notification,
+    language: str,
+    size_limit: int,
+    fits_service: Callable[[Message], bool] = lambda _: True,
+    *,
+    is_plain_text: bool = False,
 ) -> Message:
-    """Return the most detailed message within `size_limit` bytes. It counts the events that it omits.
+    """Return the most detailed message that fits the service and `size_limit` bytes.
 
     Unless the service shows plain text, the characters of markup in users' text are replaced.
     """
@@ -60,7 +65,7 @@ def compose_message(
         return Message(f"{ranch_name}: {heading}", body)
     title = f"{ranch_name}: {next(iter(sections))}"
     for body in _generate_bodies(sections, phrases):
-        if (message := Message(title, body)).size <= size_limit:
+        if (message := Message(title, body)).size <= size_limit and fits_service(message):
             break
     return message
 

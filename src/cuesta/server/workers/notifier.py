@@ -1,7 +1,7 @@
 """Sends each ranch's events to its recipients. Every node runs one, and they share the work by leases."""
 
 import asyncio
-from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import msgspec
 
@@ -9,6 +9,7 @@ from cuesta.domain.clock import Clock
 from cuesta.notifications import services
 from cuesta.notifications.errors import DeliveryError, MessageTooLargeError
 from cuesta.notifications.model import Notification, NotifiedEvent
+from cuesta.notifications.send_threads import SendThreads
 from cuesta.notifications.signed_webhook import post_notification
 from cuesta.server.observability.logs import logger
 from cuesta.server.runtime.tasks import BackgroundTasks
@@ -31,7 +32,7 @@ class Notifier:
         self._clock = clock
         self._tasks = tasks
         self._deliveries: set[asyncio.Task[None]] = set()
-        self._threads = ThreadPoolExecutor(MAX_CONCURRENT_DELIVERIES)
+        self._threads = SendThreads()
 
     async def start_deliveries(self) -> None:
         """Each delivery is a task of its own, so a slow recipient delays no other."""
@@ -52,7 +53,7 @@ class Notifier:
             leases = await outbox.lease_recipients(self._database, 1)
 
     async def _serve_recipient(self, lease: outbox.Lease) -> None:
-        labels_by_key = await asyncio.wrap_future(self._threads.submit(_list_recipients, lease))
+        labels_by_key = await asyncio.to_thread(_list_recipients, lease)
         if lease.recipient_key not in labels_by_key:
             await replace_recipients(self._database, lease, labels_by_key)
         elif lease.has_access:
@@ -69,7 +70,9 @@ class Notifier:
         events = [] if lease.is_withheld else msgspec.convert(rows, list[NotifiedEvent])
         is_withheld = lease.is_withheld and bool(rows)
         notification = Notification(lease.ranch_id, lease.ranch_name, lease.time_zone, events, is_withheld)
-        sent_count = await asyncio.wrap_future(self._threads.submit(_send_notification, lease, notification))
+        recipient = lease.ranch_id, lease.destination_id, lease.url, lease.recipient_key
+        send = partial(_send_notification, lease, notification)
+        sent_count = await self._threads.run_send(recipient, send, SEND_TIMEOUT_S)
         if sent_count < len(events):
             cursor = events[sent_count - 1].sequence
         await outbox.record_delivery(self._database, lease, cursor)
@@ -99,7 +102,5 @@ def _send_notification(lease: outbox.Lease, notification: Notification) -> int:
         return post_notification(
             lease.url, lease.webhook_secret, notification, SEND_TIMEOUT_S, lease.size_limit
         )
-    services.send_notification(
-        lease.url, lease.recipient_key, notification, lease.language, SEND_TIMEOUT_S, lease.size_limit
-    )
+    services.send_notification(lease.url, lease.recipient_key, notification, lease.language, lease.size_limit)
     return len(notification.events)
