@@ -11,7 +11,7 @@ from tests.reproductions.support.commands import run_command
 from tests.reproductions.support.ranch_actions import create_fenced_ranch, report_escapes
 from tests.reproductions.support.receivers import Receiver, get_destination
 from tests.reproductions.support.times import wait_until
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -33,6 +33,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_removal_misstates_withheld_destination(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

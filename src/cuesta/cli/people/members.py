@@ -35,13 +35,16 @@ async def remove_person(session: Session, name: PersonArgument) -> None:
     """End a person's access and notifications. `cuesta tokens revoke` revokes one device."""
     ranch = await session.select_ranch()
     person = await find_person(ranch.people, name)
-    shared_ids = [each.id async for each in ranch.notifications.list_destinations() if not each.person_id]
+    shared = [each async for each in ranch.notifications.list_destinations() if not each.person_id]
     await ranch.people.remove_person(person.id)
-    note = (
-        f" These destinations belong to the ranch and continue: {', '.join(shared_ids)}."
-        if shared_ids
-        else ""
-    )
+    note = ""
+    if continuing_ids := [each.id for each in shared if not each.is_unassigned]:
+        note += f" These destinations belong to the ranch and continue: {', '.join(continuing_ids)}."
+    if unassigned_ids := [each.id for each in shared if each.is_unassigned]:
+        note += (
+            f" The alerts of these destinations are now withheld: {', '.join(unassigned_ids)}."
+            " Assign each with `cuesta notifications set NAME --person PERSON`."
+        )
     session.print_result({"removed": person.id}, f"Removed {person.name}.{note}")
 
 

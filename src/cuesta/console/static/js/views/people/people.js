@@ -113,18 +113,23 @@ function listConsequences({ session, destinationPoller }, person, devices, allDe
       .filter((other) => Boolean(other.invitation_expires_at) === isInvited)
       .map((other) => other.name)
       .join(", ");
-  const listDestinations = (personId) =>
+  const listDestinations = (personId, isUnassigned = false) =>
     (destinationPoller?.data ?? [])
       .filter((destination) => destination.person_id === personId && devices.length === person.devices.length)
+      .filter((destination) => destination.is_unassigned === isUnassigned)
       .map((destination) => destination.id)
       .join(", ");
   const [programs, people] = [false, true].map(listNames);
-  const [own, shared] = [person.id, null].map(listDestinations);
+  const own = listDestinations(person.id);
+  const shared = listDestinations(null);
+  const unassigned = listDestinations(null, true);
   return [
     programs && translate("The tokens that they created also stop working: {programs}.", { programs }),
     people && translate("The people whom they invited keep their access: {people}.", { people }),
     own && translate("Their notifications end: {own}.", { own }),
     shared && translate("The ranch's shared notifications continue: {shared}.", { shared }),
+    unassigned &&
+      translate("These notifications are withheld until you assign them: {unassigned}.", { unassigned }),
   ];
 }
 
