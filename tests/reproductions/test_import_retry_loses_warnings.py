@@ -16,7 +16,7 @@ from tests.reproductions.support.http_proxy import Proxy, drop_first_write_respo
 from tests.reproductions.support.ranch_actions import create_fenced_ranch, save_feature
 from tests.reproductions.support.responses import list_warning_codes
 from tests.reproductions.support.shapes import build_line, build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -39,6 +39,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_import_retry_loses_warnings(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -1,12 +1,19 @@
 """The approval of a preview. No node stores one: a save reads the file again and compares digests."""
 
 import hashlib
+from typing import TypeVar
 
 import msgspec
 
 from cuesta.geometry.files.notes import Note
-from cuesta.schema.imports import ImportOptions, parse_numbers
+from cuesta.schema.imports import ImportOptions, ImportPreview, parse_numbers
 from cuesta.server.api.problems import ProblemError
+from cuesta.storage.connection.database import Connection
+from cuesta.storage.connection.threads import compute_in_transaction
+from cuesta.storage.ranches.attempts import Attempt
+from cuesta.storage.ranches.import_results import fetch_import_result, record_import_result
+
+ResultT = TypeVar("ResultT", bound=ImportPreview)
 
 DIGEST_BYTES = 16
 
@@ -21,6 +28,18 @@ def check_digest(options: ImportOptions, digest: str) -> None:
     if options.expected_changes not in (None, digest):
         detail = "the file, the options or the ranch changed since the preview; preview the import again"
         raise ProblemError(409, "import_changed", detail)
+
+
+async def record_result(connection: Connection, attempt: Attempt, result: ImportPreview) -> None:
+    await record_import_result(
+        connection, attempt, await compute_in_transaction(connection, result.model_dump_json)
+    )
+
+
+async def fetch_result(connection: Connection, attempt: Attempt, result_type: type[ResultT]) -> ResultT:
+    """Return the response of the earlier attempt that saved the import."""
+    content = await fetch_import_result(connection, attempt)
+    return await compute_in_transaction(connection, result_type.model_validate_json, content)
 
 
 def create_unusable_error(source: str, note: Note) -> ProblemError:

@@ -95,7 +95,7 @@ async def _import_file(
     context: ApiContext,
     caller: Access,
     content: bytes,
-    attempt: Attempt | None,
+    attempt: Attempt,
     options: CollarImportOptions,
     default_ranch_id: str | None,
     time_zone: str | None,
@@ -122,7 +122,7 @@ async def _import_file(
             ranches.append(await lock_ranch(connection, ranch_id, context.clock.get_time(ranch_id)))
         await _match_file(connection, file, ranch_ids, options)
         if not options.dry_run and not await claim_request(connection, attempt):
-            return await compute_in_transaction(connection, _build_result, file, [])
+            return await approval.fetch_result(connection, attempt, CollarImportResult)
         summaries = [
             await register_rows(
                 ranch,
@@ -138,6 +138,7 @@ async def _import_file(
         if not options.dry_run:
             approval.check_digest(options, result.digest)
             _check_approval(file, options)
+            await approval.record_result(connection, attempt, result)
     return result
 
 

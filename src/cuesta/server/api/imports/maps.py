@@ -48,24 +48,25 @@ async def import_paddocks(
         async with context.read_ranch(ranch_id) as ranch:
             return _add_warnings(result, await assess_features(ranch, _list_records(file)))
     async with features.write_features(context.database, ranch_id, _SAVE_TIMEOUT_S) as connection:
+        if not await claim_request(connection, attempt):
+            return await approval.fetch_result(connection, attempt, ImportResult)
         saved = await features.fetch_features(connection, ranch_id, list(COLLECTION_PATHS))
         result = await compute_in_transaction(connection, _build_result, file, saved)
-        if await claim_request(connection, attempt):
-            approval.check_digest(options, result.digest)
-            if options.expected_changes is None:
-                _check_approval(file.items, options)
-            return _add_warnings(
-                result, await save_features(context, connection, ranch_id, _list_records(file))
-            )
-    async with context.read_ranch(ranch_id) as ranch:  # An earlier attempt has saved the features.
-        return _add_warnings(result, await assess_features(ranch, _list_records(file, ["unchanged"])))
+        approval.check_digest(options, result.digest)
+        if options.expected_changes is None:
+            _check_approval(file.items, options)
+        result = _add_warnings(
+            result, await save_features(context, connection, ranch_id, _list_records(file))
+        )
+        await approval.record_result(connection, attempt, result)
+    return result
 
 
-def _list_records(file: MapFile, statuses: Sequence[str] = _SAVED_STATUSES) -> list[FeatureRecord]:
+def _list_records(file: MapFile) -> list[FeatureRecord]:
     return [
         FeatureRecord(item.id, item.kind, item.name, item.geometry, item.area_ha)
         for item in file.items
-        if item.status in statuses and item.id and item.kind and item.geometry
+        if item.status in _SAVED_STATUSES and item.id and item.kind and item.geometry
     ]
 
 
