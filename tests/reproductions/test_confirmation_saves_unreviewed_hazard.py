@@ -19,7 +19,7 @@ from tests.reproductions.support.clusters import EXECUTABLE
 from tests.reproductions.support.commands import build_environment, write_file
 from tests.reproductions.support.ranch_actions import create_fenced_ranch, save_feature
 from tests.reproductions.support.shapes import build_line, build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def run_at_terminal(ranch, arguments, before_answer):
@@ -73,6 +73,5 @@ def find_violations(cluster):
             )
 
 
-@mark_open_bug()
 def test_confirmation_saves_unreviewed_hazard(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -44,7 +44,10 @@ class ImportFlow(Generic[ResultT]):
             preview = await self.upload_file(dry_run=True)
             await self._print_result(preview, "Skipped and unusable entries are left out.")
             typer.confirm("Save this?", abort=True)
-            await self.upload_file(expected_changes=preview.digest)
+            result = await self.upload_file(expected_changes=preview.digest)
+            await print_warnings(
+                self.ranch, [each for each in result.warnings if each not in preview.warnings]
+            )
             print("Saved.")
         else:
             if yes and expected_changes is None:

@@ -44,11 +44,12 @@ class Review:
         accepted_warnings: list[RiskWarning] = []
         if has_terminal() and not (self.is_dry_run or self.accepts_risks or digest or session.as_json):
             preview = await operate(ranch.select_dry_run())
+            if changes := _get_changes(preview):
+                digest = changes.digest
             if needs_confirmation(preview.warnings):
                 await print_warnings(ranch, preview.warnings)
-                if changes := _get_changes(preview):
+                if changes:
                     await print_changes(ranch, changes, is_dry_run=False)
-                    digest = changes.digest
                 typer.confirm("Accept these risks and save?", abort=True)
                 accepted_warnings = preview.warnings
         result = await operate(ranch.select_dry_run() if self.is_dry_run else ranch.expect_changes(digest))

@@ -24,7 +24,6 @@ from cuesta.storage.plans.change_records import (
     ChangeRecord,
     ChangeSummary,
     EditSummary,
-    build_conflict,
     insert_change,
 )
 from cuesta.storage.plans.edit_warnings import attach_warnings, list_draft_findings, list_loss_findings
@@ -34,6 +33,7 @@ from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.plans.queue import check_queue
 from cuesta.storage.plans.restored_fences import protect_lost_versions
 from cuesta.storage.plans.retired_collars import update_retired_collars
+from cuesta.storage.plans.reviews import add_reviewed_risks, check_reviewed_changes
 from cuesta.storage.plans.risks import assess_operation
 from cuesta.storage.plans.submissions import Outcome, Submission, record_outcome
 from cuesta.storage.plans.versions import allocate_versions
@@ -58,9 +58,7 @@ async def save_change(
     await set_plan_reuse(ranch.connection, collar_count <= _MAX_PLAN_REUSE_COLLAR_COUNT)
     await check_new_herd_ids(ranch, before, after)
     change_set = compare_states(before, after)
-    if submission.expected_digest not in (None, change_set.digest):
-        message = "the result is no longer that of expected_changes"
-        raise await build_conflict(ranch, change_set.herd_keys, "plan_changed", message)
+    await check_reviewed_changes(ranch, change_set, submission.expected_digest)
     await copy_edits(ranch, after)
     issue = await prepare_issue(ranch, before, after)
     restore_findings = await protect_lost_versions(ranch, before, after, issue, kind, change_set)
@@ -84,6 +82,8 @@ async def save_change(
     if kind in ("edit", "transit"):
         findings += list_loss_findings(change_set, edits[0].herd_id, known_edits)
     edits = attach_warnings(edits, findings, is_plan=kind == "plan")
+    warnings = build_warnings(findings)
+    change_set = add_reviewed_risks(change_set, warnings, submission.expected_digest)
 
     previous_fences = await _write_issue(ranch, before, issue, edits, holdings, is_rate_limited=not is_urgent)
     await _start_rollouts(ranch, issue, {move.edit_id for move in change_set.dropped_moves})
@@ -93,7 +93,7 @@ async def save_change(
         change_set=change_set,
         edits={edit_id: _summarize_edit(known_edits[edit_id]) for edit_id in edit_ids},
         is_urgent=is_urgent,
-        warnings=build_warnings(findings),
+        warnings=warnings,
     )
     header = ChangeHeader(after.change_id, kind, submission.author, after.now)
     outcome = Outcome(ChangeRecord(header, ranch.revision, summary), edits)
