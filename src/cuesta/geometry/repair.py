@@ -21,12 +21,15 @@ def fill_ring(ring: Coordinates) -> BaseGeometry:
     return shapely.make_valid(Polygon(ring), method="structure", keep_collapsed=False)
 
 
+def fill_faces(ring: LinearRing) -> BaseGeometry:
+    """Return every face that the edges of `ring` enclose. make_valid can drop a lobe of a tangled ring."""
+    return shapely.union_all(list_polygons(shapely.polygonize([shapely.union_all([ring])])))
+
+
 def repair_rings(rings: Sequence[Coordinates]) -> BaseGeometry:
     """Return the valid area inside the first of `rings` and outside all the others."""
     shell = fill_ring(rings[0])
-    # make_valid can drop a lobe of a tangled ring, so a hole is every face that its edges enclose.
-    edges = [shapely.union_all([LinearRing(ring)]) for ring in rings[1:] if len(ring) >= MIN_RING_CORNERS]
-    holes = [face for lines in edges for face in list_polygons(shapely.polygonize([lines]))]
+    holes = [fill_faces(LinearRing(ring)) for ring in rings[1:] if len(ring) >= MIN_RING_CORNERS]
     if shell.is_empty:
         return shell
     # Mapping programs draw land that the outer ring encircles twice as a hole (the even-odd rule).

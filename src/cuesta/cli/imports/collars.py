@@ -21,7 +21,9 @@ MAX_PLAIN_ROW_COUNT = 20
 async def import_collars(
     session: Session,
     file: Annotated[Path, typer.Argument(help="CSV, XLSX, The Things Stack's JSON, or a ZIP of these.")],
-    herd: Annotated[str | None, typer.Option(help="The herd of rows that name none.")] = None,
+    herd: Annotated[
+        str | None, typer.Option(help="The herd of new collars, or of all if no column names it.")
+    ] = None,
     dry_run: flow.DryRunOption = False,
     yes: flow.YesOption = False,
     expected_changes: flow.DigestOption = None,

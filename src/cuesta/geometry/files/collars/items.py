@@ -23,6 +23,7 @@ class CollarRow(Struct, gc=False):
     key: bytes | None = None
     status: Status = "new"
     notes: tuple[Note, ...] = ()
+    has_herd_column: bool = False
     has_numeric_dev_eui: bool = False  # The cell has only decimal digits.
     electronic_id: str | None = None  # The animal may be registered with this tag instead of `animal_id`.
 

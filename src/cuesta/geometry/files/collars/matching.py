@@ -41,7 +41,8 @@ def match_rows(
     _refuse_duplicates(rows, lambda row: row.dev_eui, "duplicate_collar", "collar")
     for row in _iterate_included(rows):
         collar = collars.get(row.dev_eui or "")
-        row.herd_id = row.herd_id or default_herd_id
+        if not (row.has_herd_column and collar and not collar.is_retired):  # An empty cell keeps the herd.
+            row.herd_id = row.herd_id or default_herd_id
         _check_collar(row, collar, reactivate)
     _refuse_duplicates(rows, _compute_tag_key, "duplicate_ear_tag", "ear tag")
     _refuse_tags_in_use(rows, wearers, collars)

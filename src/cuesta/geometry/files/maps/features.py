@@ -6,9 +6,9 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 
 from cuesta.geometry.errors import InputError, quote_value
-from cuesta.geometry.files.maps.items import KINDS
+from cuesta.geometry.files.maps.items import KINDS, Kind
 from cuesta.geometry.files.notes import Note
-from cuesta.geometry.files.tables.columns import ColumnSelection
+from cuesta.geometry.files.tables.columns import ColumnSelection, normalize_column_name
 from cuesta.geometry.files.tables.sheets import format_cell
 
 # The names are in order of preference, as normalize_column_name writes them. A shapefile keeps 10 characters
@@ -85,11 +85,18 @@ class Reading:
                 fields_by_name[column] = "name"
                 break
         for column in self.columns.find_candidates("kind", [KIND_COLUMN], properties):
-            if properties[column] in KINDS:
-                feature.declared_kind = str(properties[column])
+            feature.declared_kind = format_name(properties[column])
+            if parse_kind(feature.declared_kind):
                 fields_by_name[column] = "kind"
+                break
         self.columns.record_use(properties, fields_by_name)
         return feature
+
+
+def parse_kind(text: str | None) -> Kind | None:
+    """Ignore case, spacing, punctuation and a plural."""
+    name = normalize_column_name(text or "").removesuffix("s")
+    return next((kind for kind in KINDS if normalize_column_name(kind) == name), None)
 
 
 def format_name(value: object) -> str:

@@ -8,6 +8,7 @@ from shapely import LineString, Point, Polygon
 
 from cuesta.geometry.errors import quote_value
 from cuesta.geometry.files.limits import MAX_PADDOCK_COUNT, check_count
+from cuesta.geometry.files.maps.features import parse_kind
 from cuesta.geometry.files.maps.items import KINDS, MapItem, MapOptions
 from cuesta.geometry.files.maps.parts import Part, is_boundary
 from cuesta.geometry.files.notes import LEFT_OUT, convert_error, create_note
@@ -18,8 +19,10 @@ MAX_INNER_AREA_FRACTION = 0.5
 
 def assign_kinds(items: Sequence[MapItem], parts: Sequence[Part], options: MapOptions) -> None:
     guessed_indices = set()
+    # Without any known value, a column named `kind` has another meaning, such as the kind of grass.
+    declares_kinds = any(parse_kind(part.feature.declared_kind) for part in parts)
     for index, (item, part) in enumerate(zip(items, parts, strict=True)):
-        declared_kind = next((kind for kind in KINDS if kind == part.feature.declared_kind), None)
+        declared_kind = parse_kind(part.feature.declared_kind)
         item.kind = options.kinds.get(item.number, declared_kind or options.default_kind)
         if part.shape is not None:
             has_area = part.shape.convex_hull.area > 0
@@ -30,6 +33,9 @@ def assign_kinds(items: Sequence[MapItem], parts: Sequence[Part], options: MapOp
             item.leave_out("unusable", convert_error(part.error))
         elif part.shape is None:
             item.leave_out("skipped", create_note("no_geometry", "no geometry"))
+        elif item.kind is None and declares_kinds and (text := part.feature.declared_kind):
+            message = f"the kind {quote_value(text)} is not one of {', '.join(KINDS)}"
+            item.leave_out("unusable", create_note("unknown_kind", message, value=text))
         elif item.kind is None:
             _guess_kind(item, part)
             guessed_indices.add(index)

@@ -4,8 +4,10 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
+import shapely
 from shapely import LineString, Point, Polygon
 from shapely.affinity import translate
+from shapely.geometry.base import BaseGeometry
 
 from cuesta.geometry.antimeridian import join_cut_polygons
 from cuesta.geometry.coordinates import (
@@ -41,6 +43,8 @@ class Part:
     shape: Point | LineString | Polygon | None = None
     error: InputError | None = None
     original: Polygon | None = None  # This is the invalid polygon of which `shape` is a repair.
+    # Only the largest piece of a repair has this: the land of the pieces that are too small to be parts.
+    small_pieces: BaseGeometry | None = None
     notes: list[Note] = field(default_factory=list)
 
 
@@ -60,6 +64,8 @@ def split_feature(feature: Feature) -> list[Part]:
     for part in parts:
         if part.shape is not None and part.shape.bounds[0] < MIN_LONGITUDE_DEG:
             part.shape = translate(part.shape, xoff=360)
+            part.original = part.original and translate(part.original, xoff=360)
+            part.small_pieces = part.small_pieces and translate(part.small_pieces, xoff=360)
     return parts or [Part(feature)]
 
 
@@ -132,10 +138,15 @@ def _parse_geometry(feature: Feature, geometry: object) -> list[Part]:
     try:
         return [Part(feature, build_polygon(rings))]
     except InputError as error:
-        if not (pieces := list_main_pieces(repair_rings(rings))):
+        area = repair_rings(rings)
+        if not (pieces := list_main_pieces(area)):
             raise
         original = Polygon(rings[0], [ring for ring in rings[1:] if len(ring) > 2])
-        return [Part(feature, piece, None, original, [create_repair_note(error)]) for piece in pieces]
+        parts = [
+            Part(feature, piece, original=original, notes=[create_repair_note(error)]) for piece in pieces
+        ]
+        parts[0].small_pieces = area - shapely.union_all(pieces)
+        return parts
 
 
 def _parse_unchecked_rings(coordinates: Sequence[object]) -> list[Coordinates]:

@@ -24,10 +24,12 @@ from cuesta.geometry.polygons import (
     snap_rings,
 )
 from cuesta.geometry.projection import LocalProjection
+from cuesta.geometry.repair import fill_faces
 from cuesta.geometry.simplification import thin_geometry
 from cuesta.protocol.fence import MAX_CORNERS, Fence
 
 LARGE_LOSS_FRACTION = 0.05
+OUTLINE_MARGIN_DEG = 1e-6  # This is at most 11 cm.
 SLIVER_CODES = ("zero_area", "cannot_simplify")
 
 
@@ -40,19 +42,25 @@ class _Repair(NamedTuple):
     polygon: Polygon  # This is the largest part of `area`.
 
 
+class _Zone(NamedTuple):
+    item: MapItem
+    area: BaseGeometry
+    is_repaired: bool
+
+
 def propose_geometries(items: Sequence[MapItem], parts: Sequence[Part]) -> None:
     """Complete `items`, whose kinds are assigned. An item that cannot be saved becomes unusable."""
     pairs = list(zip(items, parts, strict=True))
-    zones: list[tuple[MapItem, Polygon]] = []
+    zones: list[_Zone] = []
     for item, part in pairs:
         if item.kind == "exclusion_zone":
             with _capture_errors(item):
-                zones.append((item, enclose_area(part)))
+                zones.append(_build_zone(item, part))
     repairs = []
     for item, part in pairs:
         with _capture_errors(item):
             if item.kind == "paddock":
-                if repair := _propose_paddock(item, part, _subtract_zones(item, enclose_area(part), zones)):
+                if repair := _propose_paddock(item, part, zones):
                     repairs.append(repair)
             elif item.kind in ("hazard", "water_point") and part.shape is not None:
                 _propose_landmark(item, part, part.shape)
@@ -61,7 +69,7 @@ def propose_geometries(items: Sequence[MapItem], parts: Sequence[Part]) -> None:
         item.notes += part.notes
         if item.geometry is None and part.shape is not None:
             item.geometry = format_geometry(part.shape)
-    for zone, _ in zones:
+    for zone, _, _ in zones:
         if zone.status != "merged":
             note = create_note("zone_outside_paddocks", "the exclusion zone overlaps no paddock of this file")
             zone.leave_out("unusable", note)
@@ -76,20 +84,22 @@ def _capture_errors(item: MapItem) -> Iterator[None]:
         item.leave_out("unusable", convert_error(error))
 
 
-def _subtract_zones(
-    item: MapItem, polygon: Polygon, zones: Sequence[tuple[MapItem, Polygon]]
-) -> BaseGeometry:
-    area: BaseGeometry = polygon
-    for zone, outline in zones:
-        if polygon.intersects(outline) and not polygon.touches(outline):
-            area -= outline
-            zone.status = "merged"
-            message = f"an exclusion zone of {quote_value(item.name)}"
-            zone.notes.append(create_note("exclusion_zone", message, name=item.name))
-    return area
+def _build_zone(item: MapItem, part: Part) -> _Zone:
+    """An invalid zone excludes all land that any reading of its outline encloses."""
+    polygon = enclose_area(part)
+    if part.original is None:
+        return _Zone(item, polygon, False)
+    return _Zone(item, polygon | fill_faces(part.original.exterior), True)
 
 
-def _propose_paddock(item: MapItem, part: Part, area: BaseGeometry) -> _Repair | None:
+def _propose_paddock(item: MapItem, part: Part, zones: Sequence[_Zone]) -> _Repair | None:
+    area: BaseGeometry = enclose_area(part)
+    zones = [zone for zone in zones if area.intersects(zone.area) and not area.touches(zone.area)]
+    for zone in zones:
+        area -= zone.area
+        zone.item.status = "merged"
+        message = f"an exclusion zone of {quote_value(item.name)}"
+        zone.item.notes.append(create_note("exclusion_zone", message, name=item.name))
     largest = select_largest_polygon(area)
     if largest is None:
         raise InputError("zero_area", "its exclusion zones cover all of it")
@@ -97,7 +107,12 @@ def _propose_paddock(item: MapItem, part: Part, area: BaseGeometry) -> _Repair |
     polygon = shapely.orient_polygons(largest)
     check_extent(polygon)
     fence = _snap_unchanged(item, polygon)
-    if fence is None or part.original or not isinstance(area, Polygon):
+    if (
+        fence is None
+        or part.original
+        or any(zone.is_repaired for zone in zones)
+        or not isinstance(area, Polygon)
+    ):
         return _Repair(item, part, area, polygon)
     _set_fence(item, fence)
     return None
@@ -113,6 +128,8 @@ def _complete_repairs(repairs: Sequence[_Repair]) -> None:
 
 def _complete_repair(repair: _Repair, fence: Fence) -> None:
     item, part, area, polygon = repair
+    if part.small_pieces:
+        area |= part.small_pieces
     area_ha = measure_polygon_area_ha(area)
     lost_fraction = max(0.0, 1 - build_fence_polygon(fence).area / area.area)
     original = part.original or (part.shape if isinstance(part.shape, Polygon) else polygon)
@@ -142,6 +159,10 @@ def _snap_unchanged(item: MapItem, polygon: Polygon) -> Fence | None:
 
 
 def _propose_landmark(item: MapItem, part: Part, shape: BaseGeometry) -> None:
+    if part.original and part.small_pieces is not None:
+        # A loop or spike that is too small to graze can be a stretch of road.
+        outline = part.original.exterior.buffer(OUTLINE_MARGIN_DEG, join_style="bevel")
+        shape = select_largest_polygon(shape | part.small_pieces | outline) or shape
     position_count = int(shapely.get_num_coordinates(shape))
     thinned = shape
     if position_count > MAX_INPUT_POSITION_COUNT:

@@ -58,10 +58,14 @@ def reproject_geometry(geometry: object, transformer: Transformer, reading: Read
     # PROJ selects among several operations by position, and then knows the accuracy only after use.
     is_selected = transformer.accuracy < 0 and converted != geometry
     accuracy_m = (transformer.get_last_used_operation() if is_selected else transformer).accuracy
-    if accuracy_m > GRID_ACCURACY_M and transformer.source_crs:
+    if not 0 <= accuracy_m <= GRID_ACCURACY_M and converted != geometry and transformer.source_crs:
         name = transformer.source_crs.name.partition(" (with axis order")[0]
-        message = f"the conversion from {name} to WGS 84 is accurate to about {accuracy_m:g} m"
-        note = create_note("datum_accuracy", message, name=name, accuracy_m=accuracy_m)
+        if accuracy_m < 0:
+            message = f"the accuracy of the conversion from {name} to WGS 84 is unknown; it can be metres off"
+            note = create_note("datum_accuracy", message, name=name, accuracy_m=None)
+        else:
+            message = f"the conversion from {name} to WGS 84 is accurate to about {accuracy_m:g} m"
+            note = create_note("datum_accuracy", message, name=name, accuracy_m=accuracy_m)
         if note not in reading.notes:
             reading.notes.append(note)
     return converted

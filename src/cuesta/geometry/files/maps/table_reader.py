@@ -9,9 +9,10 @@ import shapely
 from shapely.errors import ShapelyError
 from shapely.geometry import mapping
 
+from cuesta.domain.names import fold_name
 from cuesta.geometry.coordinates import parse_position
 from cuesta.geometry.errors import InputError, prefix_errors, quote_value
-from cuesta.geometry.files.maps.features import KIND_COLUMN, NAME_COLUMNS, Feature, Reading
+from cuesta.geometry.files.maps.features import KIND_COLUMN, NAME_COLUMNS, Feature, Reading, parse_kind
 from cuesta.geometry.files.maps.name_columns import infer_corner_names
 from cuesta.geometry.files.tables.rows import Row, TableLayout, read_rows
 from cuesta.geometry.files.tables.sheets import Sheet
@@ -29,6 +30,10 @@ LAYOUT = TableLayout(
     required_field_sets=[{"longitude", "latitude"}, {"wkt"}],
 )
 HEMISPHERES_BY_AXIS = {"longitude": ("E", "W"), "latitude": ("N", "S")}
+_NEGATIVE_HEADERS = {
+    axis: re.compile(rf"\((?:°|deg\w*|grados|decimal\w*|dd|[ ,.])*(?:{names})[ °]*\)")
+    for axis, names in [("longitude", "w|west|o|oeste"), ("latitude", "s|south|sur")]
+}
 
 # An angle is below 1,000, so a comma in it can only be a decimal separator. O is west in Spanish.
 _ANGLE_SPELLINGS = str.maketrans(",\N{MINUS SIGN}O", ".-W")
@@ -64,17 +69,20 @@ def _read_wkt_row(row: Row) -> Feature:
 
 
 def _group_corner_rows(rows: Sequence[Row]) -> list[list[Row]]:
-    """Group rows by paddock name, which is in every row or, as with merged cells, only in the first."""
+    """Group rows by name and kind, which are in every row or, as with merged cells, only in the first."""
     names = [" ".join(normalize("NFKC", row.values.get("name", "")).casefold().split()) for row in rows]
     has_repeated_names = any(name and count > 1 for name, count in Counter(names).items())
-    groups: dict[str, list[Row]] = {}
+    groups: dict[tuple[str, str], list[Row]] = {}
+    kinds_by_name: dict[str, str] = {}
     group_name = ""
     for row, name in zip(rows, names, strict=True):
         if has_repeated_names and not name:
             message = f"{row.location}: the paddock name is missing"
             raise InputError("malformed_file", message, reason="missing_name", line_number=row.line_number)
         group_name = name or group_name
-        groups.setdefault(group_name, []).append(row)
+        if kind := row.values.get("kind"):
+            kinds_by_name[group_name] = parse_kind(kind) or kind
+        groups.setdefault((group_name, kinds_by_name.get(group_name, "paddock")), []).append(row)
     return list(groups.values())
 
 
@@ -87,7 +95,9 @@ def _read_corner_rows(rows: list[Row], is_point_table: bool) -> Feature:
     with feature.capture_errors():
         corners = [_parse_corner(row) for row in rows]
         # Among boundaries, a row with a name of its own is more likely a corner whose name is mistyped.
-        if len(corners) == 1 and (is_point_table or feature.declared_kind in ("hazard", "water_point")):
+        if len(corners) == 1 and (
+            is_point_table or parse_kind(feature.declared_kind) in ("hazard", "water_point")
+        ):
             feature.geometry = {"type": "Point", "coordinates": corners[0]}
         else:
             feature.geometry = {"type": "Polygon", "coordinates": [[*corners, corners[0]]]}
@@ -96,15 +106,26 @@ def _read_corner_rows(rows: list[Row], is_point_table: bool) -> Feature:
 
 def _parse_corner(row: Row) -> Position:
     with prefix_errors(row.location):
-        return parse_position([_parse_angle(row.values[axis], axis) for axis in ("longitude", "latitude")])
+        return parse_position(
+            [
+                _parse_angle(row.values[axis], axis, _get_header_sign(row, axis))
+                for axis in ("longitude", "latitude")
+            ]
+        )
 
 
-def _parse_angle(text: str, axis: str) -> float:
+def _get_header_sign(row: Row, axis: str) -> str:
+    """Return the sign that a header such as "Longitude (°W)" gives to unsigned values."""
+    name = fold_name(row.header[row.column_indices[axis]].replace("º", "°"))
+    return "-" if _NEGATIVE_HEADERS[axis].search(name) else ""
+
+
+def _parse_angle(text: str, axis: str, default_sign: str) -> float:
     """Parse degrees with optional minutes and seconds, and either a sign or a hemisphere letter."""
     positive, negative = HEMISPHERES_BY_AXIS[axis]
     match = _ANGLE.fullmatch(" ".join(text.upper().split()).translate(_ANGLE_SPELLINGS))
     if match:
-        sign = match["prefix"] + match["suffix"]
+        sign = match["prefix"] + match["suffix"] or default_sign
         parts = [part for part in match.group("degrees", "minutes", "seconds") if part]
         is_sexagesimal = all(map(str.isdecimal, parts[:-1])) and all(float(part) < 60 for part in parts[1:])
         if is_sexagesimal and sign in ("", "+", "-", positive, negative):

@@ -35,6 +35,7 @@ class Row:
     values: dict[str, str]  # This maps each field that the header has to its value.
     header: list[str]
     cells: list[str]
+    column_indices: Mapping[str, int]  # The key is the field.
 
     @property
     def location(self) -> str:
@@ -114,4 +115,4 @@ def _read_body(
             )
         cells += [""] * (len(header) - len(cells))
         values = {field: cells[index] for field, index in indices.items()}
-        yield Row(sheet_name, line_number, values, header, cells)
+        yield Row(sheet_name, line_number, values, header, cells, indices)

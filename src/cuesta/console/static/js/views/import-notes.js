@@ -22,7 +22,9 @@ const NOTES = {
     translate("{name} was not read: it is hidden or has no known header.", parameters),
   ignored_overlay: (parameters) => translate("The image or link “{name}” was not read.", parameters),
   datum_accuracy: (parameters) =>
-    translate("Positions converted from {name} can be about {accuracy_m} m off.", parameters),
+    parameters.accuracy_m === null
+      ? translate("The conversion from {name} can be metres off.", parameters)
+      : translate("Positions converted from {name} can be about {accuracy_m} m off.", parameters),
   inferred_name_column: (parameters) =>
     translate("The names come from the column {name}. Choose another below if that is wrong.", parameters),
   no_ear_tag_column: () => translate("No column was read as the ear tags. If there is one, choose it below."),

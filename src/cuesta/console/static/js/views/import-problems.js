@@ -33,6 +33,7 @@ export const IMPORT_PROBLEMS = {
 
   no_paddocks: () => translate("The file has no shapes in a supported format."),
   incomplete_shapefile: (parameters) => translate("The shapefile lacks its {suffix} file.", parameters),
+  unknown_kind: (parameters) => translate("“{value}” is not a known kind.", parameters),
   unknown_crs: () => translate("The coordinate system is unknown. Export the map as WGS 84."),
   out_of_range: () => translate("Its positions are not longitudes and latitudes. Export the map as WGS 84."),
   malformed_geometry: describeUnreadablePositions,

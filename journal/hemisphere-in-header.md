@@ -1,0 +1,22 @@
+# A header's hemisphere was ignored
+
+## Symptom
+
+An independent tester imported unsigned values under `Longitude (W)`. The hazard was saved 940 km to the east.
+
+## Cause
+
+Text in parentheses was discarded as a unit.
+
+## Fix
+
+A header that names only the western or southern hemisphere gives its sign to unsigned values. A value with its own sign
+or letter keeps that.
+
+## Cost
+
+None.
+
+## Tests
+
+`tests/reproductions/test_hemisphere_in_header_ignored.py`.
