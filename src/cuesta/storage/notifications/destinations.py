@@ -81,6 +81,11 @@ async def put_destination(
         if await claim_request(connection, change.attempt):
             await _save_address(connection, change, address, may_replace)
             await _save_settings(connection, change, settings)
+            if not (record := await _fetch_destination(connection, change)).has_access:
+                raise InvalidInputError(
+                    f"destination {record.id!r} belongs to {record.person_name}, whose access has ended; "
+                    "set person_id to say whose it is now"
+                )
             await _log_change(
                 connection, change, "destination_saved", settings | {"service": address.service}
             )
@@ -137,14 +142,16 @@ async def _save_address(
     query = f"DELETE FROM destinations WHERE {_IS_SELECTED} AND url IS NULL"
     await connection.execute(query, change.ranch_id, change.destination_id)
     is_saved = await connection.fetchval(
-        """
+        f"""
         INSERT INTO destinations AS d (
             ranch_id, destination_id, url, service, webhook_secret, language, event_types, person_id,
             unassigned_since
         )
         VALUES ($1, $2, $3, $4, $5, 'en', $6, find_namesake($1, $2), now())
         ON CONFLICT (ranch_id, destination_id) DO UPDATE SET url = $3, service = $4, is_suspended = false,
-            webhook_secret = CASE WHEN d.url = $3 THEN d.webhook_secret ELSE $5 END
+            webhook_secret = CASE WHEN d.url = $3 THEN d.webhook_secret ELSE $5 END,
+            person_id = CASE WHEN {HAS_ACCESS} THEN d.person_id
+                ELSE coalesce(excluded.person_id, d.person_id) END
         WHERE $7 OR d.url = $3 RETURNING true
         """,
         change.ranch_id,
