@@ -88,8 +88,8 @@ export function createRadioGroup(legend, name, options, checkedValue) {
 /**
  * A form that calls `onSubmit(formData, saveOnce)`, blocks input meanwhile, and shows the error if it throws.
  *
- * `saveOnce(api, request, label)` writes through the outbox. Repeating a request that got no answer
- * reuses its idempotency key.
+ * `saveOnce(api, request, label)` writes through the outbox. Repeating the latest request, if it got no
+ * answer, reuses its idempotency key, unless it has `needsNewKey`.
  */
 export function createForm({ submitLabel, variant = "primary", secondaryButton, onSubmit }, ...fields) {
   const errorRegion = createElement("div", { role: "alert" });
@@ -102,18 +102,17 @@ export function createForm({ submitLabel, variant = "primary", secondaryButton, 
   );
   const fieldset = createElement("fieldset.stack", {}, fields, footer);
   const form = createElement("form", { onsubmit: handleSubmit }, fieldset);
-  const idempotencyKeys = new Map();
+  let unanswered = null;
 
   async function saveOnce(api, request, label) {
     const serialized = JSON.stringify(request);
-    const idempotencyKey = idempotencyKeys.get(serialized) ?? createRandomId();
-    idempotencyKeys.set(serialized, idempotencyKey);
-    const result = await outbox.saveOnce(api, { ...request, idempotencyKey }, label, form).catch((error) => {
-      if (error.status) idempotencyKeys.delete(serialized);
+    const mayHaveArrived = unanswered?.serialized === serialized;
+    const idempotencyKey = mayHaveArrived && !request.needsNewKey ? unanswered.idempotencyKey : createRandomId();
+    unanswered = null;
+    return outbox.saveOnce(api, { ...request, idempotencyKey, mayHaveArrived }, label, form).catch((error) => {
+      if (error.code === "outcome_unknown") unanswered = { serialized, idempotencyKey };
       throw error;
     });
-    idempotencyKeys.clear();
-    return result;
   }
 
   async function handleSubmit(event) {

@@ -19,8 +19,9 @@ class Outbox {
   }
 
   /**
-   * Send `request`, which is { method, path, body, query, headers, idempotencyKey }, until its outcome is
-   * known. `label` names it. If the element `origin` has left the page by then, the outbox shows the outcome.
+   * Send `request`, which is { method, path, body, query, headers, idempotencyKey, mayHaveArrived }, until
+   * its outcome is known. `label` names it.
+   * If the element `origin` has left the page by then, the outbox shows the outcome.
    */
   async saveOnce(api, request, label, origin) {
     const entry = { label, controller: new AbortController(), isVisible: false, outcome: null };
@@ -86,7 +87,7 @@ async function sendWithRetries(api, { method = "POST", path, body, query, ...req
   const headers = { ...request.headers, "Idempotency-Key": request.idempotencyKey };
   // This uses the wall clock, so that a phone that wakes up hours later does not send an old request.
   const deadline = Date.now() + SAVE_TIMEOUT_MS;
-  let mayHaveArrived = false;
+  let { mayHaveArrived } = request;
   while (Date.now() < deadline && !signal.aborted) {
     const wasOnline = navigator.onLine;
     headers["Attempt-Time"] = String(Date.now() / 1000);

@@ -31,7 +31,8 @@ export function createReleaseView(context) {
 
   // No dry run precedes this request, so that neither a slow connection nor a colleague's change delays it.
   async function releaseRanch(_, saveOnce) {
-    await saveOnce(api, { path: ["release"], body: {} }, TITLE);
+    // With the key of an unanswered release that has since been undone, the server would save nothing.
+    await saveOnce(api, { path: ["release"], body: {}, needsNewKey: true }, TITLE);
     await refreshData();
   }
 
