@@ -235,7 +235,7 @@ async def test_import_reads_every_page(tts, chirpstack, ranch, dialect, prefix):
     server.add_device(prefix + "E" * 14, {"herd": "heifers", "ear-tag": "ES 0042"})
     server.add_device(prefix + "F" * 14, {"ranch": "south"})
     result = await run_command(dialect, server, "import", *options, "--herd", "cows")
-    assert result == (0, {"registered_count": PAGE_SIZE + 1, "skipped_count": 1})
+    assert result == (0, {"registered_count": PAGE_SIZE + 1, "skipped_count": 1, "warnings": []})
     collar = await client.get_collar(prefix + "E" * 14)
     assert (collar.herd_id, collar.animal_id) == ("heifers", "ES 0042")
 
@@ -247,7 +247,7 @@ async def test_repeated_import_does_not_undo_a_herd_change(tts, ranch):
     await client.update_collar("CC00000000000001", CollarUpdate(herd_id="cows"))
     assert await run_command("tts", tts, "import", *options) == (
         0,
-        {"registered_count": 0, "skipped_count": 1},
+        {"registered_count": 0, "skipped_count": 1, "warnings": []},
     )
     assert (await client.get_collar("CC00000000000001")).herd_id == "cows"
 
@@ -258,7 +258,7 @@ async def test_repeated_import_does_not_reactivate_a_retired_collar(tts, ranch):
     await run_command("tts", tts, "import", *options)
     await client.retire_collar("CC00000000000002")
     result = await run_command("tts", tts, "import", *options)
-    assert result == (0, {"registered_count": 0, "skipped_count": 1})
+    assert result == (0, {"registered_count": 0, "skipped_count": 1, "warnings": []})
     assert (await client.get_collar("CC00000000000002")).retired_at is not None
 
 

@@ -20,6 +20,7 @@ class Login(msgspec.Struct, frozen=True, omit_defaults=True):
     # This is the deployment's proof signing key, as seen at login.
     public_key: str | None = None
     previous_keys: list[str] = []
+    is_observer: bool = False
 
     def resolve_urls(self) -> list[str]:
         return (
@@ -54,6 +55,13 @@ def load_logins() -> list[Login]:
         return []
     except msgspec.DecodeError as error:
         raise CommandError(f"{get_logins_path()} is malformed: {error}") from None
+
+
+def find_login(ranch_id: str | None) -> Login | None:
+    """Return the most recent login for a ranch. An observer's yields to another of the same deployment."""
+    logins = [login for login in load_logins() if ranch_id is None or login.is_valid_for(ranch_id)]
+    candidates = [login for login in logins if login.public_key == logins[0].public_key]
+    return min(candidates, key=lambda login: ranch_id is not None and login.is_observer, default=None)
 
 
 def save_login(login: Login) -> None:

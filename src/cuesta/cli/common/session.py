@@ -15,7 +15,7 @@ from msgspec import DecodeError
 from pydantic import ValidationError
 
 from cuesta.cli.common.errors import EXIT_BAD_INPUT, EXIT_FAILURE, CommandError
-from cuesta.cli.common.logins import Login, load_logins, read_cluster_login
+from cuesta.cli.common.logins import Login, find_login, read_cluster_login
 from cuesta.cli.common.output import JsonOption, print_json, print_table, print_warning
 from cuesta.cli.common.time_zones import RanchTimeZone
 from cuesta.client.api import CuestaClient
@@ -222,9 +222,8 @@ def _resolve_login(
         return Login(token or typer.prompt("Token", hide_input=True, err=True), url.split(","))
     if token is not None:
         raise CommandError("--token requires --url")
-    for login in load_logins():
-        if ranch_id is None or login.is_valid_for(ranch_id):
-            return login
+    if login := find_login(ranch_id):
+        return login
     scope = "" if ranch_id is None else f" for ranch {ranch_id}"
     raise CommandError(f"no saved login{scope}: run `cuesta login --url URL`, or pass --data-dir")
 

@@ -20,6 +20,7 @@ from cuesta.cli.common.server_options import (
     translate_server_errors,
 )
 from cuesta.cli.common.session import Session, api_command
+from cuesta.cli.ranch.review import Review, YesOption
 from cuesta.client.transport import wait_for_native_callbacks
 from cuesta.integrations.application import Device, ServerAccess, read_decoder_script
 from cuesta.integrations.chirpstack.region_file import check_region_file
@@ -114,6 +115,7 @@ async def import_devices(
     server_url: ServerUrlOption,
     server_key: ServerKeyOption,
     herd: Annotated[str | None, typer.Option(help="The herd of devices without a `herd` attribute.")] = None,
+    yes: YesOption = False,
 ) -> None:
     """Register all new devices of an application as collars, or none.
 
@@ -134,11 +136,14 @@ async def import_devices(
         for device in devices
         if device.dev_eui not in known_dev_euis and device.attributes.get("ranch", ranch_id) == ranch_id
     ]
+    warnings = []
     if registrations:
-        await ranch.register_collars(registrations)
+        review = Review(is_dry_run=False, accepts_risks=yes)
+        result = await review.run(session, lambda operations: operations.register_collars(registrations))
+        warnings = result.warnings
     skipped_count = len(devices) - len(registrations)
     session.print_result(
-        {"registered_count": len(registrations), "skipped_count": skipped_count},
+        {"registered_count": len(registrations), "skipped_count": skipped_count, "warnings": warnings},
         f"Registered {format_count(len(registrations), 'collar')}; "
         f"skipped {skipped_count} (known, or of another ranch).",
     )

@@ -52,13 +52,20 @@ async def log_in(session: Session) -> None:
     identity = await session.client.get_identity()
     ranch_id = identity.ranch_id and (await (await session.select_ranch()).get_ranch()).id
     other_ids = [each.ranch_id for each in identity.ranches if each.ranch_id and each.ranch_id != ranch_id]
-    await _save_session(session, session.login.token, ranch_id, other_ids)
+    await _save_session(
+        session, session.login.token, ranch_id, other_ids, is_observer=identity.role == "observer"
+    )
     scope = f"ranch {ranch_id}" if ranch_id else "all ranches"
     session.print_result(identity, f"Logged in to {scope} as {identity.name}. Saved in {get_logins_path()}.")
 
 
 async def _save_session(
-    session: Session, token: str, ranch_id: str | None, other_ranch_ids: list[str]
+    session: Session,
+    token: str,
+    ranch_id: str | None,
+    other_ranch_ids: list[str],
+    *,
+    is_observer: bool = False,
 ) -> None:
     keys = await session.client.get_public_keys()
     save_login(
@@ -67,6 +74,7 @@ async def _save_session(
             token=token,
             ranch_id=ranch_id,
             other_ranch_ids=other_ranch_ids,
+            is_observer=is_observer,
             **keys.model_dump(),
         )
     )
