@@ -129,3 +129,22 @@ async def test_directory_has_a_retired_collar_only_while_it_awaits_a_release(far
     assert await find_ranch_ids(database, collars[:1]) == {collars[0]: farmer.ranch.id}
     await farmer.deliver()
     assert await find_ranch_ids(database, collars[:1]) == {}
+
+
+async def test_restored_release_reaches_a_retired_collar(farmer, collars):
+    await farmer.send("DELETE", f"/collars/{collars[0]}")
+    await farmer.post("/release")
+    undo = await farmer.post("/release/undo")
+    result = await farmer.post(f"/changes/{undo['changes']['id']}/undo")
+    assert find_warning(result, "releases_retired_collars")["dev_euis"] == collars[:1]
+    assert await farmer.deliver(round_count=1) == [None] * 3
+
+
+@pytest.mark.parametrize("silent_index", [0, 2])
+async def test_progress_of_a_release_covers_all_herds_after_a_cancellation(farmer, collars, silent_index):
+    await farmer.post("/herds", {"id": "cows", "dev_euis": collars[2:]})
+    release = await farmer.post("/release")
+    await farmer.cancel(await farmer.move("B", "cows", day=1))
+    await farmer.deliver(silent=[collars[silent_index]])
+    edit = (await farmer.get("/release"))["edit"]
+    assert (edit["id"], edit["progress"]["confirmed"], edit["progress"]["pending"]) == (release["id"], 2, 1)

@@ -7,7 +7,7 @@ import pytest
 from cuesta.schema.ranches import RanchRequest
 from tests.support.api import HERD_ID, allocate_dev_euis
 from tests.support.plans import Farmer, list_names
-from tests.support.risks import PLAN_PATH, deliver_plan
+from tests.support.risks import PLAN_PATH, deliver_plan, save_plan
 
 
 async def test_a_collar_whose_move_was_cancelled_returns_with_its_herd(farmer, collars):
@@ -158,4 +158,32 @@ async def test_cancelling_a_retimed_transit_fence_drops_its_destination(farmer, 
     ]
     transit, _ = (await farmer.send("PUT", PLAN_PATH, {"moves": moves}))["moves"]
     await farmer.cancel(transit)
+    assert await farmer.get_herd_plan() == ["A"]
+
+
+async def test_cancelling_a_destination_drops_its_transit_fence_despite_a_later_move_there(farmer):
+    start = farmer.get_time(0.9).isoformat()
+    saved = await farmer.move("C", day=1, path="/transit-moves", transit_start_at=start)
+    await farmer.move("C", day=7)
+    await farmer.cancel(saved["destination"])
+    assert await farmer.get_herd_plan() == ["A", "C"]
+
+
+@pytest.mark.parametrize(("paddock", "kind"), [("A", "transit"), ("B", "fence")])
+async def test_plan_saves_a_further_move_with_the_outline_of_a_transit_fence(farmer, paddock, kind):
+    start = farmer.get_time(1).isoformat()
+    saved = await farmer.move("C", day=2, path="/transit-moves", transit_start_at=start)
+    moves = [{"id": saved[part]["id"]} for part in ("transit", "destination")]
+    moves += [{"geometry": saved["transit"]["geometry"]}, {"paddock_id": paddock}]
+    moves = [move | {"activate_at": farmer.get_time(day).isoformat()} for day, move in enumerate(moves, 1)]
+    plan = await farmer.send("PUT", PLAN_PATH, {"moves": moves})
+    assert [move["kind"] for move in plan["moves"]] == ["transit", "fence", kind, "fence"]
+
+
+async def test_undo_of_a_herd_does_not_redo_an_undone_move_of_a_plan(farmer):
+    await farmer.move("B")
+    [edit] = (await save_plan(farmer, ["C"]))["moves"]
+    farmer.set_day(1)
+    await farmer.undo(edit)
+    await farmer.post("/herds/heifers/undo")
     assert await farmer.get_herd_plan() == ["A"]

@@ -15,7 +15,7 @@ import time
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import list_warning_codes, select_fields
 from tests.reproductions.support.shapes import build_paddock, build_rectangle
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -39,6 +39,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_cancellation_rewrites_urgent_edit(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

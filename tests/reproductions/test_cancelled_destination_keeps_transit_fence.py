@@ -12,7 +12,7 @@ import time
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
 from tests.reproductions.support.times import format_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -34,6 +34,5 @@ def find_violations(cluster):
         yield f"the pending moves after the cancellation have the kinds {kinds}"
 
 
-@mark_open_bug()
 def test_cancelled_destination_keeps_transit_fence(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -13,7 +13,7 @@ import time
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
 from tests.reproductions.support.times import format_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -40,6 +40,5 @@ def find_violations(cluster):
     yield f"the move to B was never undone: {answers}"
 
 
-@mark_open_bug()
 def test_ended_pen_blocks_herd_undo(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

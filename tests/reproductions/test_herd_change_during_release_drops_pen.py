@@ -11,7 +11,7 @@ from tests.reproductions.support.ranch_actions import wait_until_herd_ready
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import list_warning_codes
 from tests.reproductions.support.shapes import build_paddock, build_rectangle
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -36,6 +36,5 @@ def find_violations(cluster):
         yield f"the pen is gone; warnings={codes} dropped_moves={dropped}"
 
 
-@mark_open_bug()
 def test_herd_change_during_release_drops_pen(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

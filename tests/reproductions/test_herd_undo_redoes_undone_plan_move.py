@@ -12,7 +12,7 @@ import time
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
 from tests.reproductions.support.times import format_time, sleep_until
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -38,6 +38,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_herd_undo_redoes_undone_plan_move(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

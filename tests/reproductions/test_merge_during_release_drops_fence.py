@@ -12,7 +12,7 @@ CONTROL=1: the merge is before the release, where it gets 409 `fence_removal`.
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import select_fields
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -37,6 +37,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_merge_during_release_drops_fence(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

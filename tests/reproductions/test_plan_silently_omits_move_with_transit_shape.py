@@ -13,7 +13,7 @@ import time
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock, build_rectangle
 from tests.reproductions.support.times import format_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -45,6 +45,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_plan_silently_omits_move_with_transit_shape(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

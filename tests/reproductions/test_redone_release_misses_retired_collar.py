@@ -10,7 +10,7 @@ CONTROL=1: the farmer saves a new release instead.
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import list_warning_codes
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -30,6 +30,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_redone_release_misses_retired_collar(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -17,7 +17,7 @@ from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import list_warning_codes, select_fields, send_request
 from tests.reproductions.support.shapes import build_paddock
 from tests.reproductions.support.times import wait_until
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 class SharedApplicationRanch(Ranch):
@@ -68,7 +68,6 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_release_misses_retired_collar():
     with start_cluster() as cluster:
         assert_no_violations(find_violations(cluster))

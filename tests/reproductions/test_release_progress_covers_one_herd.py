@@ -13,7 +13,7 @@ from tests.reproductions.support.ranch_actions import wait_until_herd_ready
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import select_fields
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -37,6 +37,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_release_progress_covers_one_herd(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -12,7 +12,7 @@ from tests.reproductions.support.ranch_actions import register_animal
 from tests.reproductions.support.ranches import Animal, Ranch
 from tests.reproductions.support.responses import select_fields
 from tests.reproductions.support.shapes import build_paddock, build_rectangle
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -48,6 +48,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_reused_collar_gets_former_pen(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -9,7 +9,7 @@ CONTROL=1: the collar stays in the herd.
 
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock, convert_geometry
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -30,6 +30,5 @@ def find_violations(cluster):
             yield f"after {method} of the penned collar, the herd's undos got {results}"
 
 
-@mark_open_bug()
 def test_superseded_change_blocks_herd_undo(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -16,6 +16,7 @@ from cuesta.domain.timelines import (
     Transit,
     digest_fence,
     find_individual_move,
+    get_due_move,
     list_due_moves,
     list_pending_moves,
     sort_moves,
@@ -113,7 +114,7 @@ def replace_plan(
         pending.get(_build_match_key(move, draft), move)
         for move, draft in zip(drafted_moves, drafts, strict=True)
     )
-    moves = link_transits(former_moves, moves)
+    moves = link_transits(get_due_move(herd.moves, state.now), former_moves, moves)
     state = set_moves(state, herd, [*list_due_moves(herd.moves, state.now), *moves])
     used_moves = {move.edit_id: move for move in state.herds[herd.key].moves}
     new_edits = (

@@ -32,11 +32,12 @@ class HistoryUnavailableError(ConflictError):
 
 def cancel_move(state: PlanState, edit_id: str) -> PlanState:
     def drop_move(timeline: Timeline) -> Timeline:
+        dropped_keys = set[int]()
         for move in list_pending_moves(timeline, state.now):
-            if move.edit_id == edit_id:
-                destination = find_destination(timeline, move)
-                return tuple(each for each in timeline if each is not move and each is not destination)
-        return timeline
+            parts = move, find_destination(timeline, move) or move
+            if any(part.edit_id == edit_id for part in parts):
+                dropped_keys.update(part.key for part in parts)
+        return tuple(move for move in timeline if move.key not in dropped_keys) if dropped_keys else timeline
 
     cohorts = [replace(each, individual_moves=drop_move(each.individual_moves)) for each in state.cohorts]
     result = replace(state, cohorts=cohorts)

@@ -1,13 +1,21 @@
 """When a transit fence starts, and when it has lost its purpose."""
 
 import math
-from itertools import pairwise, takewhile
+from itertools import takewhile
 from typing import NamedTuple
 
 from msgspec import structs
 
 from cuesta.domain.errors import ConflictError
-from cuesta.domain.timelines import NO_MOVE, Move, Timeline, get_due_move, list_due_moves, list_pending_moves
+from cuesta.domain.timelines import (
+    NO_MOVE,
+    Move,
+    Timeline,
+    Transit,
+    get_due_move,
+    list_due_moves,
+    list_pending_moves,
+)
 
 DEFAULT_TRANSIT_S = 3600
 
@@ -51,26 +59,29 @@ def find_destination(timeline: Timeline, move: Move) -> Move | None:
     return next((each for each in timeline if (each.key, each.fence_digest) == destination), None)
 
 
-def link_transits(former_moves: Timeline, moves: Timeline) -> Timeline:
-    """Return a plan's `moves` with the transit moves of `former_moves`, whichever part has a new edit."""
+def link_transits(due_move: Move, former_moves: Timeline, moves: Timeline) -> Timeline:
+    """Return a plan's pending `moves` with the transit moves of `former_moves`, whichever part is new.
+
+    A new move with the outline of a transit fence is an ordinary one, unless it is between the joined fences.
+    """
     former_keys = {move.key for move in former_moves}
     destinations = {find_destination(former_moves, move) for move in former_moves}
-    transits = [(move.fence_digest, move.transit) for move in former_moves if move.transit]
-    linked = list(moves)
-    for index, (move, following) in enumerate(pairwise((*moves, NO_MOVE))):
-        # The way there and the way back can have the same transit fence.
-        matches = {each.destination_digest: each for digest, each in transits if digest == move.fence_digest}
-        if not matches:
+    joined_digests = [
+        (move.fence_digest, {move.transit.origin_digest, move.transit.destination_digest})
+        for move in former_moves
+        if move.transit
+    ]
+    linked = [due_move, *moves]
+    for index in range(1, len(moves)):
+        previous, move, following = linked[index - 1 : index + 2]
+        if (move.fence_digest, {previous.fence_digest, following.fence_digest}) not in joined_digests:
             continue
         if move.key not in former_keys:
-            transit = matches.get(following.fence_digest) or next(iter(matches.values()))
-            transit = structs.replace(transit, ends_at=following.starts_at)
-            linked[index] = structs.replace(linked[index], transit=transit)
-        if following.fence_digest in matches and (
-            following in destinations or following.key not in former_keys
-        ):
+            transit = Transit(previous.fence_digest, following.fence_digest, following.starts_at)
+            linked[index] = structs.replace(move, transit=transit)
+        if following in destinations or following.key not in former_keys:
             linked[index + 1] = structs.replace(following, is_destination=True)
-    return tuple(linked)
+    return tuple(linked[1:])
 
 
 def drop_stale_transits(timeline: Timeline, now: float) -> Timeline:

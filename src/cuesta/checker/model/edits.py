@@ -142,8 +142,9 @@ def cancel_edit(ranch: RanchModel, cancellation: operations.CancelEdit) -> None:
         raise RefusalError("not_pending")
     for key, move in matches:
         ranch.drop_moves(key, [move])
-        if move.destination_s is not None:
-            ranch.drop_moves(key, [each for each in ranch.timelines[key] if each.sequence == move.sequence])
+        parts = [move, *(each for each in ranch.list_pending_moves(key) if each.sequence == move.sequence)]
+        if any(part.destination_s is not None for part in parts):
+            ranch.drop_moves(key, parts)
 
 
 def rejoin_herd(ranch: RanchModel, rejoining: operations.RejoinHerd) -> None:

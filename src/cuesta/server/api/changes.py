@@ -19,9 +19,9 @@ from cuesta.server.api.operations import Operation, PlanOperation
 from cuesta.server.api.paging import Limit
 from cuesta.server.api.route_class import create_router
 from cuesta.storage.connection.database import BULK_TIMEOUT_S
-from cuesta.storage.edits.progress import fetch_edit_status
 from cuesta.storage.plans import change_records, editing, reverting
 from cuesta.storage.plans.loading import load_plans
+from cuesta.storage.plans.release_status import fetch_release_status
 
 router = create_router("changes")
 
@@ -106,17 +106,15 @@ async def undo_release(operation: Operation) -> Reversal:
 @router.get("/release")
 async def get_release(context: Context, ranch_id: RanchId) -> Release:
     async with context.read_ranch(ranch_id) as ranch:
-        herds = (await load_plans(ranch, with_collars=False)).herds.values()
-        moves = {
-            herd.herd_id: move
-            for herd in herds
-            if (move := get_due_move(herd.moves, ranch.plan_time)).release_id
-        }
-        if not moves:
+        plans = await load_plans(ranch, with_collars=False)
+        herd_ids = [
+            each.herd_id for each in plans.herds.values() if get_due_move(each.moves, plans.now).release_id
+        ]
+        if not herd_ids:
             return Release(herd_ids=[], edit=None)
-        status = await fetch_edit_status(ranch, max(moves.values(), key=lambda move: move.key).edit_id)
+        status = await fetch_release_status(ranch, plans)
     view = await fetch_estimates(context.live_view, ranch_id, [status])
-    return Release(herd_ids=list(moves), edit=convert_edit(status, view))
+    return Release(herd_ids=herd_ids, edit=convert_edit(status, view))
 
 
 def _prioritize_release(operation: PlanOperation) -> PlanOperation:

@@ -177,7 +177,7 @@ async def list_changes_to_undo(ranch: RanchSnapshot, herd_key: str) -> list[str]
     """Return the ids of the herd's undoable changes that are neither undone nor undos, the latest first."""
     rows = await ranch.connection.fetch(
         """
-        SELECT change_id, reverted_change_ids FROM changes
+        SELECT change_id, kind, reverted_change_ids FROM changes
         WHERE ranch_id = $1 AND $2 = ANY (herd_keys) AND patch IS NOT NULL ORDER BY revision DESC
         """,
         ranch.ranch_id,
@@ -185,10 +185,10 @@ async def list_changes_to_undo(ranch: RanchSnapshot, herd_key: str) -> list[str]
     )
     undone_ids = set()
     change_ids = []
-    for change_id, reverted_change_ids in rows:
+    for change_id, kind, reverted_change_ids in rows:
         if change_id in undone_ids:
             continue
-        if not reverted_change_ids:
+        if kind != "undo":  # The undo of one move of a plan has no `reverted_change_ids`.
             change_ids.append(change_id)
         undone_ids.update(reverted_change_ids)
     return change_ids
