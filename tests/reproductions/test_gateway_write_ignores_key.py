@@ -13,7 +13,7 @@ from tests.reproductions.support.commands import run_command
 from tests.reproductions.support.http_proxy import Proxy
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import send_request
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -43,6 +43,5 @@ def find_violations(cluster):
         yield f"expected name='New', got {name=}"
 
 
-@mark_open_bug()
 def test_gateway_write_ignores_key(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -44,8 +44,12 @@ class PlanOperations:
     ) -> TransitMove:
         return await (self._root / "transit-moves").write("POST", request, TransitMove, idempotency_key)
 
-    async def put_plan(self, herd_id: str, request: PlanRequest) -> SavedPlan:
-        return await (self._root / "herds" / herd_id / "plan").write("PUT", request, SavedPlan)
+    async def put_plan(
+        self, herd_id: str, request: PlanRequest, *, idempotency_key: str | None = None
+    ) -> SavedPlan:
+        return await (self._root / "herds" / herd_id / "plan").write(
+            "PUT", request, SavedPlan, idempotency_key
+        )
 
     async def undo_edit(
         self,
@@ -63,36 +67,52 @@ class PlanOperations:
         resource = self._root / "edits" / edit_id / "cancel"
         return await resource.write("POST", None, Reversal, idempotency_key)
 
-    async def undo_change(self, change_id: str) -> Reversal:
-        return await (self._root / "changes" / change_id / "undo").write("POST", None, Reversal)
+    async def undo_change(self, change_id: str, *, idempotency_key: str | None = None) -> Reversal:
+        return await (self._root / "changes" / change_id / "undo").write(
+            "POST", None, Reversal, idempotency_key
+        )
 
-    async def undo_herd_change(self, herd_id: str) -> Reversal:
+    async def undo_herd_change(self, herd_id: str, *, idempotency_key: str | None = None) -> Reversal:
         """Revert, for this herd alone, its latest change that has not been undone."""
-        return await (self._root / "herds" / herd_id / "undo").write("POST", None, Reversal)
+        return await (self._root / "herds" / herd_id / "undo").write("POST", None, Reversal, idempotency_key)
 
-    async def rejoin_herds(self, dev_euis: Iterable[str]) -> Reversal:
-        return await (self._root / "rejoin").write("POST", RejoinRequest(dev_euis=list(dev_euis)), Reversal)
+    async def rejoin_herds(self, dev_euis: Iterable[str], *, idempotency_key: str | None = None) -> Reversal:
+        return await (self._root / "rejoin").write(
+            "POST", RejoinRequest(dev_euis=list(dev_euis)), Reversal, idempotency_key
+        )
 
     async def release_ranch(self, *, idempotency_key: str | None = None) -> SavedEdit:
         return await (self._root / "release").write("POST", None, SavedEdit, idempotency_key=idempotency_key)
 
-    async def undo_release(self) -> Reversal:
-        return await (self._root / "release" / "undo").write("POST", None, Reversal)
+    async def undo_release(self, *, idempotency_key: str | None = None) -> Reversal:
+        return await (self._root / "release" / "undo").write("POST", None, Reversal, idempotency_key)
 
-    async def create_herd(self, request: HerdCreation) -> ChangeResult:
-        return await (self._root / "herds").write("POST", request, ChangeResult)
+    async def create_herd(self, request: HerdCreation, *, idempotency_key: str | None = None) -> ChangeResult:
+        return await (self._root / "herds").write("POST", request, ChangeResult, idempotency_key)
 
-    async def join_herd(self, herd_id: str, request: HerdJoin) -> ChangeResult:
-        return await (self._root / "herds" / herd_id / "collars").write("POST", request, ChangeResult)
+    async def join_herd(
+        self, herd_id: str, request: HerdJoin, *, idempotency_key: str | None = None
+    ) -> ChangeResult:
+        return await (self._root / "herds" / herd_id / "collars").write(
+            "POST", request, ChangeResult, idempotency_key
+        )
 
-    async def merge_herds(self, herd_id: str, request: HerdMerge) -> ChangeResult:
-        return await (self._root / "herds" / herd_id / "merge").write("POST", request, ChangeResult)
+    async def merge_herds(
+        self, herd_id: str, request: HerdMerge, *, idempotency_key: str | None = None
+    ) -> ChangeResult:
+        return await (self._root / "herds" / herd_id / "merge").write(
+            "POST", request, ChangeResult, idempotency_key
+        )
 
-    async def rename_herd(self, herd_id: str, new_herd_id: str) -> ChangeResult:
-        return await (self._root / "herds" / herd_id).write("PATCH", HerdRename(id=new_herd_id), ChangeResult)
+    async def rename_herd(
+        self, herd_id: str, new_herd_id: str, *, idempotency_key: str | None = None
+    ) -> ChangeResult:
+        return await (self._root / "herds" / herd_id).write(
+            "PATCH", HerdRename(id=new_herd_id), ChangeResult, idempotency_key
+        )
 
-    async def delete_herd(self, herd_id: str) -> ChangeResult:
-        return await (self._root / "herds" / herd_id).write("DELETE", None, ChangeResult)
+    async def delete_herd(self, herd_id: str, *, idempotency_key: str | None = None) -> ChangeResult:
+        return await (self._root / "herds" / herd_id).write("DELETE", None, ChangeResult, idempotency_key)
 
     async def register_collars(
         self,
@@ -100,32 +120,52 @@ class PlanOperations:
         *,
         copy_plan_from: str | None = None,
         confirm_fence_removal: bool = False,
+        idempotency_key: str | None = None,
     ) -> RegistrationResult:
         request = RegistrationRequest(
             collars=list(collars), copy_plan_from=copy_plan_from, confirm_fence_removal=confirm_fence_removal
         )
-        return await (self._root / "collars").write("POST", request, RegistrationResult)
+        return await (self._root / "collars").write("POST", request, RegistrationResult, idempotency_key)
 
-    async def update_collar(self, dev_eui: str, update: CollarUpdate) -> ChangedCollar:
-        return await (await self._locate_collar(dev_eui)).write("PATCH", update, ChangedCollar)
-
-    async def replace_collar(self, dev_eui: str, replacement: CollarReplacement) -> ChangedCollar:
-        return await (await self._locate_collar(dev_eui) / "replace").write(
-            "POST", replacement, ChangedCollar
+    async def update_collar(
+        self, dev_eui: str, update: CollarUpdate, *, idempotency_key: str | None = None
+    ) -> ChangedCollar:
+        return await (await self._locate_collar(dev_eui)).write(
+            "PATCH", update, ChangedCollar, idempotency_key
         )
 
-    async def transfer_collar(self, dev_eui: str, transfer: CollarTransfer) -> TransferredCollar:
+    async def replace_collar(
+        self, dev_eui: str, replacement: CollarReplacement, *, idempotency_key: str | None = None
+    ) -> ChangedCollar:
+        return await (await self._locate_collar(dev_eui) / "replace").write(
+            "POST", replacement, ChangedCollar, idempotency_key
+        )
+
+    async def transfer_collar(
+        self, dev_eui: str, transfer: CollarTransfer, *, idempotency_key: str | None = None
+    ) -> TransferredCollar:
         resource = await self._locate_collar(dev_eui) / "transfer"
-        return await resource.write("POST", transfer, TransferredCollar)
+        return await resource.write("POST", transfer, TransferredCollar, idempotency_key)
 
-    async def retire_collar(self, dev_eui: str) -> AssessedResult:
-        return await (await self._locate_collar(dev_eui)).delete_with_warnings()
+    async def retire_collar(self, dev_eui: str, *, idempotency_key: str | None = None) -> AssessedResult:
+        return await (await self._locate_collar(dev_eui)).delete_with_warnings(idempotency_key)
 
-    async def put_feature(self, kind: FeatureKind, feature_id: str, request: FeatureRequest) -> SavedFeature:
-        return await (self._root / COLLECTION_PATHS[kind] / feature_id).write("PUT", request, SavedFeature)
+    async def put_feature(
+        self,
+        kind: FeatureKind,
+        feature_id: str,
+        request: FeatureRequest,
+        *,
+        idempotency_key: str | None = None,
+    ) -> SavedFeature:
+        return await (self._root / COLLECTION_PATHS[kind] / feature_id).write(
+            "PUT", request, SavedFeature, idempotency_key
+        )
 
-    async def delete_feature(self, kind: FeatureKind, feature_id: str) -> AssessedResult:
-        return await (self._root / COLLECTION_PATHS[kind] / feature_id).delete_with_warnings()
+    async def delete_feature(
+        self, kind: FeatureKind, feature_id: str, *, idempotency_key: str | None = None
+    ) -> AssessedResult:
+        return await (self._root / COLLECTION_PATHS[kind] / feature_id).delete_with_warnings(idempotency_key)
 
     async def _locate_collar(self, name: str) -> Resource:
         collars = self._root / "collars"

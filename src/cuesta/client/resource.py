@@ -62,10 +62,10 @@ class Resource:
         request = Request("POST", self.path, _encode_query(query), content, "application/octet-stream")
         return response_type.model_validate_json(await self.transport.send_request(request))
 
-    async def delete_with_warnings(self) -> AssessedResult:
+    async def delete_with_warnings(self, idempotency_key: str | None) -> AssessedResult:
         """The response has no body if there are no warnings."""
         content = await self.transport.send_request(
-            Request("DELETE", self.path, _encode_query(self.write_query))
+            Request("DELETE", self.path, _encode_query(self.write_query), idempotency_key=idempotency_key)
         )
         return AssessedResult.model_validate_json(content) if content else AssessedResult()
 

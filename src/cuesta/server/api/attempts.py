@@ -53,6 +53,7 @@ async def _identify_attempt(
         # Only a repetition tells a slow clock from a delay, and a release must not wait for one.
         may_be_overtaken=key is not None and path != f"/v1/ranches/{ranch_id}/release",
         check_sender=request.scope.get("check_sender"),
+        key_id=hashlib.sha256(json.dumps([key, request.method, path]).encode()).digest() if key else None,
     )
     request.state.attempt = attempt if key else None
     return attempt

@@ -10,6 +10,7 @@ from msgspec import structs
 from cuesta.schema.base import Page, RanchId, ResourceId
 from cuesta.schema.gateways import DelayedHerd, Gateway, GatewayLoad, GatewayRequest
 from cuesta.server.api.access import OPERATOR_ONLY, STAFF_ONLY
+from cuesta.server.api.attempts import KeyedAttempt
 from cuesta.server.api.context import ApiContext, Context
 from cuesta.server.api.paging import Cursor
 from cuesta.server.api.ranches import list_ranches
@@ -37,10 +38,12 @@ async def list_gateways(context: Context, cursor: Cursor = None) -> Page[Gateway
 
 
 @router.put("/gateways/{gateway_id}", dependencies=OPERATOR_ONLY)
-async def put_gateway(context: Context, gateway_id: ResourceId, request: GatewayRequest) -> Gateway:
+async def put_gateway(
+    context: Context, gateway_id: ResourceId, request: GatewayRequest, attempt: KeyedAttempt
+) -> Gateway:
     """Name or locate a gateway, also before its first uplink."""
     changes = request.model_dump(exclude_unset=True)
-    return Gateway.model_validate(await records.put_gateway(context.database, gateway_id, changes))
+    return Gateway.model_validate(await records.put_gateway(context.database, gateway_id, changes, attempt))
 
 
 async def fetch_gateway_loads(context: ApiContext, ranch_ids: Sequence[str]) -> list[GatewayLoad]:

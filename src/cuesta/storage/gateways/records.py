@@ -6,6 +6,7 @@ from typing import Any
 
 from cuesta.storage.connection.database import Database
 from cuesta.storage.gateways.links import SILENCE_S
+from cuesta.storage.ranches.attempts import Attempt, claim_request
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,9 +49,13 @@ async def list_links(database: Database, times: Mapping[str, float]) -> Sequence
     ]
 
 
-async def put_gateway(database: Database, gateway_id: str, changes: Mapping[str, Any]) -> GatewayRecord:
+async def put_gateway(
+    database: Database, gateway_id: str, changes: Mapping[str, Any], attempt: Attempt | None = None
+) -> GatewayRecord:
     """Set those of `name` and `location` that `changes` has. The gateway need not have been heard yet."""
     async with database.write() as connection:
+        if not await claim_request(connection, attempt):
+            changes = {}
         [row] = await connection.fetch(
             """
             INSERT INTO gateways AS stored (gateway_id, name, location) VALUES ($1, $2, $3)

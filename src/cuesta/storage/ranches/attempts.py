@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 import asyncpg
 
 from cuesta.storage.connection.database import Connection, Database
-from cuesta.storage.errors import OvertakenAttemptError, RecordedRefusalError
+from cuesta.storage.errors import IdempotencyKeyReusedError, OvertakenAttemptError, RecordedRefusalError
 
 MAX_TRANSIT_TIME_S = 2.0  # Requests that were sent within this time of each other count as concurrent.
 BACKLOG_DURATION_S = 1.0  # A resumed process reads all waiting requests within this time.
@@ -51,6 +51,7 @@ class Attempt(NamedTuple):
     may_be_overtaken: bool = False  # If this is true, `sent_at` also orders it among the ranch's requests.
     # This raises StaleAttemptError if the client has given up, or the node has been paused.
     check_sender: Callable[[], Awaitable[None]] | None = None
+    key_id: bytes | None = None  # Unlike `request_id`, this omits the query and the body.
 
 
 async def claim_request(connection: Connection, attempt: Attempt | None) -> bool:
@@ -75,6 +76,8 @@ async def claim_request(connection: Connection, attempt: Attempt | None) -> bool
         ]:
             raise RecordedRefusalError(stored["refusal"])
         await connection.execute(_REPLACE_REFUSAL, *values)
+    if attempt.key_id:
+        await _claim_key(connection, attempt)
     if attempt.check_sender:
         await attempt.check_sender()
     if attempt.may_be_overtaken and _was_delayed(attempt, stored):
@@ -84,6 +87,14 @@ async def claim_request(connection: Connection, attempt: Attempt | None) -> bool
         if await connection.fetchval(query, *values[:2], attempt.sent_at + MAX_TRANSIT_TIME_S):
             raise OvertakenAttemptError("a change that was made after its Attempt-Time is already saved")
     return True
+
+
+async def _claim_key(connection: Connection, attempt: Attempt) -> None:
+    query = "UPDATE decided_requests SET key_id = $2 WHERE request_id = $1"
+    try:
+        await connection.execute(query, attempt.request_id, attempt.key_id)
+    except asyncpg.UniqueViolationError:
+        raise IdempotencyKeyReusedError("the Idempotency-Key was used for a different request") from None
 
 
 def _was_delayed(attempt: Attempt, refused: asyncpg.Record | None) -> bool:
