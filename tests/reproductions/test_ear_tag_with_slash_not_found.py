@@ -8,7 +8,7 @@ CONTROL=1: the ear tag is `24-017`.
 from urllib.parse import quote
 
 from tests.reproductions.support.ranches import Ranch
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -21,6 +21,5 @@ def find_violations(cluster):
             yield f"GET by the ear tag {ear_tag!r}: status {status}: {response}"
 
 
-@mark_open_bug()
 def test_ear_tag_with_slash_not_found(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

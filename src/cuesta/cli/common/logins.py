@@ -31,7 +31,11 @@ class Login(msgspec.Struct, frozen=True, omit_defaults=True):
         return self.ranch_id in (ranch_id, None) or ranch_id in self.other_ranch_ids
 
     def has_same_scope(self, later: "Login") -> bool:
-        return self.ranch_id == later.ranch_id and self.public_key in (later.public_key, *later.previous_keys)
+        has_same_key = self.public_key is not None and self.public_key in (
+            later.public_key,
+            *later.previous_keys,
+        )
+        return self.ranch_id == later.ranch_id and (has_same_key or self.token == later.token)
 
 
 class _ClusterFile(msgspec.Struct):

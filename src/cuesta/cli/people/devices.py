@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from cuesta.cli.common.errors import CommandError
+from cuesta.cli.common.logins import Login, save_login
 from cuesta.cli.common.session import Columns, Session, api_command
 from cuesta.cli.people.common import DeviceOption, print_invitation
 from cuesta.cli.ranch.account import log_in
@@ -56,6 +57,8 @@ def accept_invitation(
         token = asyncio.run(exchange_code())
     except (ApiError, InvalidArgumentError, UnavailableError) as error:
         raise CommandError(str(error)) from None
+    # The invitation is now used up, so the token must survive a failure of the further requests.
+    save_login(Login(token.token, [url], ranch_id=token.ranch_id, is_observer=token.role == "observer"))
     log_in(
         as_json=False,
         url=url,

@@ -3,12 +3,14 @@
 from collections.abc import Callable, Coroutine
 from contextlib import AbstractAsyncContextManager, nullcontext
 from typing import Any
+from urllib.parse import quote, unquote
 
 from fastapi import APIRouter, Request, Response
 from fastapi.dependencies.utils import get_flat_params
 from fastapi.routing import APIRoute
 from pydantic_core import from_json
-from starlette.types import Message, Receive
+from starlette.routing import Match
+from starlette.types import Message, Receive, Scope
 
 from cuesta.geometry.errors import quote_value
 from cuesta.schema.base import MAX_JSON_BYTES, MAX_JSON_DELIMITER_COUNT, MAX_UPLOAD_BYTES
@@ -58,6 +60,17 @@ async def _refuse_body_fields(request: Request) -> None:
 
 class GuardedRoute(APIRoute):
     max_body_bytes = MAX_JSON_BYTES
+
+    def matches(self, scope: Scope) -> tuple[Match, Scope]:
+        """Keep an escaped slash, which an ear tag can have, within its segment of the path."""
+        raw_path = (scope.get("raw_path") or b"").decode("latin-1")
+        if "%2f" not in raw_path.lower():
+            return super().matches(scope)
+        path = "/".join(quote(unquote(segment), safe="") for segment in raw_path.split("/"))
+        match, child_scope = super().matches({**scope, "path": path})
+        parameters = child_scope.get("path_params", {})
+        parameters.update({name: unquote(value) for name, value in parameters.items()})
+        return match, child_scope
 
     def get_route_handler(self) -> Callable[[Request], Coroutine[Any, Any, Response]]:
         handle_request = super().get_route_handler()
