@@ -13,7 +13,7 @@ import pytest_asyncio
 from cuesta.cluster.tasks import wait_until
 from cuesta.schema.base import MAX_UPLOAD_BYTES
 from cuesta.schema.collars import CollarRegistration
-from cuesta.server.overload import MAX_REQUESTS_PER_RANCH
+from cuesta.server.overload import MAX_REQUESTS_PER_RANCH, WORKER_POOL_SIZE
 from tests.support.cluster import connect_database
 from tests.support.node_harness import start_harness
 
@@ -230,3 +230,21 @@ async def test_killing_the_node_kills_its_workers(node):
         await asyncio.wait_for(wait_until("the workers have exited", have_all_exited), 10)
     finally:
         reaper.resume()
+
+
+async def test_urgent_edits_of_other_ranches_leave_a_connection_for_a_release(harness, node, collar):
+    others = [await harness.create_collar() for _ in range(WORKER_POOL_SIZE)]
+    token = harness.cluster.secrets.admin_token
+    body = json.dumps({"herd_id": "herd", "geometry": None, "urgent": True}).encode()
+    query = (
+        "SELECT count(DISTINCT pid) = $1 FROM pg_locks WHERE pg_backend_pid() = ANY (pg_blocking_pids(pid))"
+    )
+    async with connect_database(harness.cluster.database.url) as connection, connection.transaction():
+        ranch_ids = [each.ranch_id for each in others]
+        await connection.execute("SELECT FROM ranches WHERE ranch_id = ANY ($1) FOR NO KEY UPDATE", ranch_ids)
+        edits = asyncio.gather(
+            *(harness.post(f"{node.url}/v1/ranches/{each}/edits", body, token) for each in ranch_ids)
+        )
+        await wait_until("every edit waits for its lock", lambda: connection.fetchval(query, len(others)))
+        release = await harness.post(f"{node.url}/v1/ranches/{collar.ranch_id}/release", b"{}", token)
+    assert {release.status, *(edit.status for edit in await edits)} == {201}

@@ -72,6 +72,10 @@ INTERACTIVE_WORKER_COUNT = 2  # A ranch uses one interactive worker at a time.
 BULK_WORKER_NICENESS = 5
 URGENT_WORKER_NICENESS = -5  # This applies only where the system allows it, as the systemd unit does.
 WORKER_POOL_SIZE = 4  # This counts database connections.
+# Further urgent requests use their ranch's ordinary worker, so that a release always finds a connection.
+MAX_URGENT_EDITS = WORKER_POOL_SIZE - 1
+MAX_URGENT_EDITS_PER_RANCH = 1
+MAX_RELEASES_PER_RANCH = 4
 MAX_REQUESTS_PER_WORKER = 6144  # This includes event streams.
 MAX_REQUESTS_PER_RANCH = 4096
 # These bound the time that the node's event loop spends on a worker in one iteration to about 1 ms.

@@ -11,7 +11,7 @@ import re
 import signal
 import time
 from collections import Counter
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from http import HTTPStatus
 from itertools import count
 from typing import Any, NamedTuple
@@ -25,7 +25,7 @@ from cuesta.server.observability.logs import logger
 from cuesta.server.workers import notifier, stalled_writes
 from cuesta.server.workers.channel import Channel, ChannelError
 from cuesta.server.workers.fork_server import ForkServer
-from cuesta.server.workers.urgency import detect_urgency
+from cuesta.server.workers.urgency import UrgentSlots, detect_urgency
 
 HEALTH_CHECK_INTERVAL_S = 1.0
 HEALTH_CHECK_TIMEOUT_S = 60.0  # A worker whose event loop is blocked for this long is killed.
@@ -150,6 +150,7 @@ class WorkerPool:
         self._node = node
         self._bulk_worker = _Worker(fork_server, node, overload.BULK_WORKER_NICENESS)
         self._urgent_worker = _Worker(fork_server, node, overload.URGENT_WORKER_NICENESS)
+        self._urgent_slots = UrgentSlots()
         self._interactive_workers = [
             _Worker(fork_server, node, 0) for _ in range(overload.INTERACTIVE_WORKER_COUNT)
         ]
@@ -171,8 +172,13 @@ class WorkerPool:
             scope["read_at"], read_at = time.time(), time.monotonic()
             is_urgent, receive = await detect_urgency(scope, receive)
             async with self._node.api_admission.admit_request(ranch_id, scope, is_urgent):
-                worker = self._urgent_worker if is_urgent else self._select_worker(ranch_id, scope)
-                await worker.relay_request(ranch_id, scope, _Request(receive, send, read_at))
+                with (
+                    self._urgent_slots.try_acquire(ranch_id, scope)
+                    if is_urgent
+                    else nullcontext() as has_slot
+                ):
+                    worker = self._urgent_worker if has_slot else self._select_worker(ranch_id, scope)
+                    await worker.relay_request(ranch_id, scope, _Request(receive, send, read_at))
         except HttpError as error:
             self._node.metrics.api_responses.labels(error.status.value).inc()
             await send_problem(send, error)

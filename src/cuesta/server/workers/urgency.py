@@ -1,11 +1,14 @@
 """Recognizes the emergency release and urgent edits. The result only selects a worker."""
 
 import re
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from starlette.types import Message, Receive, Scope
 
+from cuesta.server import overload
 from cuesta.server.http.asgi import read_body
-from cuesta.server.overload import API_BODY_TIMEOUT_S, MAX_INTERACTIVE_BODY_BYTES, is_bulk_request
 
 _RELEASE_PATH = re.compile(r"/v1/ranches/[^/]+/release(/undo)?")
 _EDIT_PATH = re.compile(r"/v1/ranches/[^/]+/(edits|transit-moves)(/dry-run)?")
@@ -16,12 +19,39 @@ async def detect_urgency(scope: Scope, receive: Receive) -> tuple[bool, Receive]
     """Return whether the request is urgent, and a replacement for `receive` that has the whole body."""
     if scope["method"] != "POST":
         return False, receive
-    if not _EDIT_PATH.fullmatch(scope["path"]) or is_bulk_request(scope):
+    if not _EDIT_PATH.fullmatch(scope["path"]) or overload.is_bulk_request(scope):
         return bool(_RELEASE_PATH.fullmatch(scope["path"])), receive
-    body = await read_body(receive, MAX_INTERACTIVE_BODY_BYTES, API_BODY_TIMEOUT_S)
+    body = await read_body(receive, overload.MAX_INTERACTIVE_BODY_BYTES, overload.API_BODY_TIMEOUT_S)
     unread: list[Message] = [{"type": "http.request", "body": body}]
 
     async def receive_again() -> Message:
         return unread.pop() if unread else await receive()
 
     return bool(_URGENT_MEMBER.search(body)), receive_again
+
+
+class UrgentSlots:
+    """Shares the urgent worker, so that no ranch's requests can queue ahead of another's release."""
+
+    def __init__(self) -> None:
+        self._edit_counts: Counter[str] = Counter()  # The keys are ranch ids.
+        self._release_counts: Counter[str] = Counter()
+
+    @contextmanager
+    def try_acquire(self, ranch_id: str, scope: Scope) -> Iterator[bool]:
+        """Yield whether the urgent request may use that worker."""
+        if scope["path"].endswith("/release"):
+            counts = self._release_counts
+            has_slot = counts[ranch_id] < overload.MAX_RELEASES_PER_RANCH
+        else:
+            counts = self._edit_counts
+            has_slot = (
+                counts[ranch_id] < overload.MAX_URGENT_EDITS_PER_RANCH
+                and counts.total() < overload.MAX_URGENT_EDITS
+            )
+        slot = Counter({ranch_id: int(has_slot)})
+        counts += slot
+        try:
+            yield has_slot
+        finally:
+            counts -= slot
