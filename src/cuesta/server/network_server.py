@@ -1,5 +1,9 @@
 """A node's calls to the network server's API, with their metrics and logs."""
 
+from collections.abc import Iterable
+from functools import partial
+from urllib.parse import urljoin
+
 from cuesta.integrations.dialect import Dialect
 from cuesta.integrations.errors import (
     NetworkServerError,
@@ -10,6 +14,7 @@ from cuesta.integrations.errors import (
 )
 from cuesta.integrations.multicast_client import MulticastClient
 from cuesta.integrations.queue_client import QueueClient
+from cuesta.integrations.reachability import ServerProbe
 from cuesta.lorawan.events import QueueUpdate
 from cuesta.lorawan.multicast import MulticastFrame
 from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour
@@ -48,6 +53,8 @@ class NetworkServer:
             ranch_broker_urls=settings.gateway_broker_urls,
         )
         self._queues = QueueClient(dialect, url, ranch_urls, key, ENQUEUE_TIMEOUT_S)
+        self.probes: dict[str, ServerProbe] = {}  # The key is the URL without its path.
+        self._create_probe = partial(ServerProbe, dialect, key=key)
         self._tasks = tasks
         self._enqueued_counter = metrics.queue_updates.labels("enqueued")
         self._removed_counter = metrics.queue_updates.labels("removed")
@@ -82,6 +89,10 @@ class NetworkServer:
     def get_url(self, ranch_id: str) -> str | None:
         return self._queues.get_url(ranch_id)
 
+    def add_probes(self, ranch_ids: Iterable[str]) -> None:
+        urls = {urljoin(url, "/").rstrip("/") for url in set(map(self.get_url, ranch_ids)) if url}
+        self.probes |= {url: self._create_probe(url) for url in urls - self.probes.keys()}
+
     async def fetch_counters(self, ranch_id: str, dev_euis: list[str]) -> list[DownlinkCounters | None]:
         """Return the counters of a prefix of `dev_euis`, from the server of `ranch_id`. None is a failure."""
         try:
@@ -110,5 +121,7 @@ class NetworkServer:
             return []
 
     async def aclose(self) -> None:
+        for probe in self.probes.values():
+            probe.close()
         await self._queues.aclose()
         await self.multicast.aclose()

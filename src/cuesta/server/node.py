@@ -17,6 +17,7 @@ from cuesta.server.connections.outbound import ConnectionSettings, build_unavail
 from cuesta.server.gateways import leases, links, restored_airtime
 from cuesta.server.gateways.counter_reads import CounterReads
 from cuesta.server.membership import coordinator
+from cuesta.server.membership.dependencies import DATABASE, PROBE_INTERVAL_S, Dependencies
 from cuesta.server.membership.ownership import Ownership
 from cuesta.server.membership.peers import Peers
 from cuesta.server.network_server import NetworkServer
@@ -55,7 +56,12 @@ from cuesta.server.webhooks.receipts import Receipts
 from cuesta.server.webhooks.webhook import Webhook
 from cuesta.server.workers.admission import ApiAdmission
 from cuesta.storage.connection.database import Database
-from cuesta.storage.connection.nodes import list_nodes, register_node, remove_node
+from cuesta.storage.connection.nodes import (
+    list_nodes,
+    register_node,
+    remove_node,
+    terminate_abandoned_sessions,
+)
 from cuesta.storage.connection.replication import count_streaming_standbys
 from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.maintenance.schema import list_migration_ids
@@ -84,6 +90,7 @@ class Node:
         self.database = database = Database(settings.database_url, DELIVERY_POOL_SIZE)
         self.tasks = tasks = BackgroundTasks(metrics.registry)
         self.network_server = NetworkServer(settings, tasks, metrics)
+        self.dependencies = Dependencies(tasks)
         self._store_monitor = StoreMonitor(database, settings, metrics)
         self._ownership = ownership = Ownership(settings.node_address)
         self._hints = Hints()
@@ -105,7 +112,9 @@ class Node:
         self.peers = peers = Peers(peer_settings, self, outcomes, tasks)
         self._directory = Directory(database, ranches, peers, tasks)
         self._admission = Admission(self._handle_batch, outcomes, settings.batch_interval_s)
-        self.connections = InboundConnections(self._admission, outcomes, tasks, self.get_status)
+        self.connections = InboundConnections(
+            self._admission, outcomes, tasks, self.get_status, self.record_status
+        )
         self._loop_monitor = LoopMonitor(
             self._admission.queue, self.connections.is_shedding, self._recover_from_pause
         )
@@ -174,22 +183,28 @@ class Node:
         add_procedure(RANCH_VIEW_PROCEDURE, RanchQuery, self.live_view.build_ranch_view)
         add_procedure(SURVEY_PROCEDURE, str, self.live_view.build_survey)
 
+    @property
+    def _is_impaired(self) -> bool:
+        return self._has_clock_fault or self.dependencies.missing_name is not None
+
     def get_status(self) -> NodeStatus:
         ranch_count, collar_count = self.ranches.owned_counts
         return NodeStatus(
             address=self.settings.node_address,
-            is_serving=self.is_serving and not self._has_clock_fault,
+            is_serving=self.is_serving and not self._is_impaired,
             ranch_count=ranch_count,
             collar_count=collar_count,
             has_clock_skew=self.clock.detect_skew(),
             placement_version=self.peers.placement.version,
             peer_addresses=list(self.peers.connections),
+            reachable_dependencies=self.dependencies.list_reachable(),
+            takeover_ages_s=self.ranches.get_takeover_ages(),
         )
 
     def update_owners(self) -> None:
         own_address = self.settings.node_address
         addresses = self.peers.get_live_addresses()
-        if self._is_draining or self._has_clock_fault:
+        if self._is_draining or self._is_impaired:
             addresses = addresses or [own_address]
         elif self.is_serving:
             addresses.append(own_address)
@@ -199,7 +214,10 @@ class Node:
         self.connections.send_status()
 
     def record_status(self, status: NodeStatus) -> None:
-        self.clock.record_peer_report(status.address, status.has_clock_skew)
+        if status.address != self.settings.node_address:  # An ingress can know this node by two addresses.
+            self.clock.record_peer_report(status.address, status.has_clock_skew)
+            self.dependencies.record_peer_status(status)
+            self.ranches.record_takeovers(status.takeover_ages_s)
 
     def record_hints(self, hints: Hints) -> None:
         self._classifier.update_pending(hints.is_pending)
@@ -239,6 +257,8 @@ class Node:
             (self._poll_store, POLL_INTERVAL_S),
             (self._poll_escapes, ESCAPE_POLL_INTERVAL_S),
             (self._measure_clock_skew, MEASUREMENT_INTERVAL_S),
+            (self._compare_dependencies, HEARTBEAT_INTERVAL_S),
+            (self._terminate_abandoned_sessions, PROBE_INTERVAL_S),
             (self._renew_registration, REGISTRATION_INTERVAL_S),
             (self._check_foreign_versions, FOREIGN_VERSION_INTERVAL_S),
             (self._store_monitor.check_store, STORE_CHECK_INTERVAL_S),
@@ -303,7 +323,7 @@ class Node:
         self.connections.send_status()
 
     async def _update_placement(self) -> None:
-        if self.is_serving and not self._has_clock_fault and self.ranches.is_store_available:
+        if self.is_serving and not self._is_impaired and self.ranches.is_store_available:
             await self._coordinator.update_placement()
 
     def _recover_from_pause(self, pause_s: float) -> None:
@@ -337,6 +357,29 @@ class Node:
                 logger.error("clock_skew", reason=fault)
             else:
                 logger.info("clock_valid")
+
+    async def _compare_dependencies(self) -> None:
+        """Hand this node's ranches to its peers for as long as only they can serve them."""
+        if not self.peers.connections:
+            return
+        dependencies = self.dependencies
+        dependencies.start_probe(DATABASE, self.database.can_commit)
+        self.network_server.add_probes(self._ownership.list_ranch_ids())
+        for url, probe in self.network_server.probes.items():
+            dependencies.start_probe(url, probe.is_reachable)
+        previous_name = dependencies.missing_name
+        dependencies.compare_with_peers()
+        if dependencies.missing_name != previous_name:
+            self.update_owners()
+            if dependencies.missing_name:
+                logger.error("dependency_unreachable", dependency=dependencies.missing_name)
+            else:
+                logger.info("ranches_reclaimed")
+
+    async def _terminate_abandoned_sessions(self) -> None:
+        if self.peers.connections:
+            with suppress(StoreUnavailableError):
+                await terminate_abandoned_sessions(self.database)
 
     def _handle_ranch_change(self, ranch: LoadedRanch) -> None:
         self.queue_writers.start_removals(ranch)

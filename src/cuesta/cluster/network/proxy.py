@@ -16,6 +16,7 @@ import socket
 import sys
 from concurrent.futures import Executor, ProcessPoolExecutor
 from dataclasses import dataclass
+from itertools import chain
 
 import msgspec
 import uvloop
@@ -39,6 +40,8 @@ class ProxyState(msgspec.Struct):
     routes: list[Route]
     partitions: list[dict[str, int | None]]
     """For each isolated side, the reaper pids of its services by service name."""
+    cut_links: list[tuple[dict[str, int | None], dict[str, int | None]]] = []
+    """Pairs of sides, in the same form, that cannot reach each other but reach everything else."""
 
 
 @dataclass(eq=False)
@@ -81,15 +84,18 @@ class Proxy:
             connections = list(self._unclassified)
             self._unclassified = set()
             partitions = self._state.partitions
-            reaper_pids = {name: pid for side in partitions for name, pid in side.items() if pid}
+            cut_links = self._state.cut_links
+            reaper_pids = {
+                name: pid for side in chain(partitions, *cut_links) for name, pid in side.items() if pid
+            }
             if connections and reaper_pids:
                 await self._identify_isolated_clients(connections, reaper_pids)
         sides: dict[str | None, int] = {name: index for index, side in enumerate(partitions) for name in side}
         for connection in connections:
-            client_side = sides.get(connection.client_service_name, MAJORITY_SIDE)
-            connection.relay.set_blocked(
-                client_side != sides.get(connection.route.service_name, MAJORITY_SIDE)
-            )
+            names = {connection.client_service_name, connection.route.service_name}
+            is_partitioned = len({sides.get(name, MAJORITY_SIDE) for name in names}) > 1
+            is_cut = any(all(names & side.keys() for side in link) for link in cut_links)
+            connection.relay.set_blocked(is_partitioned or is_cut)
 
     async def _identify_isolated_clients(
         self, connections: list[Connection], reaper_pids: dict[str, int]

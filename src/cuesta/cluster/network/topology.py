@@ -93,14 +93,21 @@ class Network:
         self._state.partitions.append({service.name: service.reaper_pid for service in services})
         await self.apply_changes()
 
+    async def cut_link(self, service: Service, others: Sequence[Service]) -> None:
+        """Block the traffic between `service` and `others`, or else the external servers, until healed."""
+        side = {each.name: each.reaper_pid for each in others} or {"external": None}
+        self._state.cut_links.append(({service.name: service.reaper_pid}, side))
+        await self.apply_changes()
+
     async def reconnect_services(self, services: Sequence[Service]) -> None:
         names = {service.name for service in services}
         self._state.partitions = [side for side in self._state.partitions if side.keys() != names]
         await self.apply_changes()
 
     async def heal_partitions(self) -> None:
-        if self._state.partitions:
+        if self._state.partitions or self._state.cut_links:
             self._state.partitions = []
+            self._state.cut_links = []
             await self.apply_changes()
 
     async def close(self) -> None:

@@ -89,6 +89,7 @@ class InboundConnections:
         outcomes: OutcomeCounts,
         tasks: BackgroundTasks,
         get_status: Callable[[], NodeStatus],
+        record_status: Callable[[NodeStatus], None] = lambda _: None,
     ) -> None:
         self.opened_count = 0
         self.late_receipts_reported_at = -inf
@@ -96,6 +97,7 @@ class InboundConnections:
         self._outcomes = outcomes
         self._tasks = tasks
         self._get_status = get_status
+        self._record_status = record_status
         self._connections: set[_Connection] = set()
         self._procedures: dict[str, tuple[Any, Callable[[Any], object]]] = {}
         self._shedding_until = -inf
@@ -138,6 +140,8 @@ class InboundConnections:
 
     def _handle_request(self, connection: _Connection, request: Request) -> None:
         now = time.monotonic()
+        for status in request.peer_statuses:
+            self._record_status(status)
         connection.admit_webhooks(request, now)
         for call in request.calls:
             self._tasks.start(self._run_call(connection, call))

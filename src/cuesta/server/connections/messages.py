@@ -24,6 +24,9 @@ class NodeStatus(Struct, frozen=True):
     has_clock_skew: bool
     placement_version: int
     peer_addresses: list[NodeAddress]
+    reachable_dependencies: list[str] = []
+    # These are the seconds since the node last used each ranch that the placement assigns to another owner.
+    takeover_ages_s: dict[str, float] = {}
 
 
 class Hints(Struct):
@@ -61,6 +64,8 @@ class Request(Struct, omit_defaults=True):
     has_late_receipts: bool = False  # Even receipts and escapes are waiting for credit.
     # These are the outcomes of the webhooks that an ingress has answered itself.
     outcome_counts: dict[str, int] = {}
+    # An ingress relays the other nodes' statuses, because the node may be cut off from its peers.
+    peer_statuses: list[NodeStatus] = []
 
 
 class Response(Struct, omit_defaults=True):

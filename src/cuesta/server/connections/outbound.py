@@ -108,6 +108,9 @@ class OutboundConnection:
         for outcome, added_count in counts.items():
             self._request.outcome_counts[outcome] = self._request.outcome_counts.get(outcome, 0) + added_count
 
+    def send_peer_statuses(self, statuses: list[NodeStatus]) -> None:
+        self._request.peer_statuses = [status for status in statuses if status is not self.status]
+
     def withdraw_webhooks(self) -> list[Webhook]:
         """Return the unsent webhooks and, if the node is unreachable, the unanswered ones."""
         webhooks = []

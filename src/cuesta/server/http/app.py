@@ -9,13 +9,15 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 
 from cuesta.server.connections.messages import INGRESS_PATH
 from cuesta.server.http.asgi import HttpError, send_problem
+from cuesta.server.membership.dependencies import DATABASE
 from cuesta.server.node import PEER_PATH, Node
 from cuesta.server.observability.exposition import encode_metrics
 from cuesta.server.settings import AcceptedTokens
 from cuesta.server.webhooks.endpoint import WEBHOOK_PREFIX
 from cuesta.server.webhooks.forwarding import build_clock_error
+from cuesta.server.webhooks.pending import build_store_error
 
-MAX_REROUTE_COUNT = 5  # A node with a wrong clock has nginx try another, in turn. nginx allows 10 redirects.
+MAX_REROUTE_COUNT = 5  # A node that cannot serve has nginx try another, in turn. nginx allows 10 redirects.
 
 
 class NodeApp:
@@ -45,23 +47,30 @@ class NodeApp:
                 await send_problem(send, error)
             else:
                 await response(scope, receive, send)
-        elif path.startswith("/v1/") and (fault := self._node.clock.find_fault()):
-            refusal = build_clock_error(fault)
+        elif path.startswith("/v1/") and (refusal := self._find_refusal()):
             if dict(scope["headers"]).get(b"x-earlier-statuses", b"").count(b"503") < MAX_REROUTE_COUNT:
                 refusal.headers = [*refusal.headers, (b"x-accel-redirect", b"@reroute")]
             await send_problem(send, refusal)
         else:
             await self._api(scope, receive, send)
 
+    def _find_refusal(self) -> HttpError | None:
+        """Return why another node must serve the API."""
+        if fault := self._node.clock.find_fault():
+            return build_clock_error(fault)
+        if self._node.dependencies.missing_name == DATABASE:
+            return build_store_error("use another node, which reaches it")
+        return None
+
     async def _get_health(self, scope: Scope, receive: Receive) -> Response:
         return JSONResponse({"status": "alive"})
 
     async def _get_readiness(self, scope: Scope, receive: Receive) -> Response:
-        """A node stays ready without the database, because it still delivers the fences that it knows."""
+        """A node stays ready in a database outage, because it still delivers the fences that it knows."""
         if not self._node.is_serving:
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "draining", "the node is shutting down")
-        if fault := self._node.clock.find_fault():
-            raise build_clock_error(fault)
+        if refusal := self._find_refusal():
+            raise refusal
         return JSONResponse({"status": "ready", "store_available": self._node.ranches.is_store_available})
 
     async def _get_metrics(self, scope: Scope, receive: Receive) -> Response:

@@ -86,10 +86,12 @@ class IngressRouter:
 
     def record_status(self, status: NodeStatus) -> None:
         addresses = set(self._seed_addresses)
-        for connection in self.peers.connections.values():
-            if connection.status:
-                addresses.update([connection.status.address], connection.status.peer_addresses)
+        statuses = [each.status for each in self.peers.connections.values() if each.status]
+        for each in statuses:
+            addresses.update([each.address], each.peer_addresses)
         self.peers.set_addresses(addresses)
+        for connection in self.peers.connections.values():
+            connection.send_peer_statuses(statuses)
 
     def record_hints(self, hints: Hints) -> None:
         self._classifier.update_pending(hints.is_pending)

@@ -44,6 +44,11 @@ class Ownership:
     def is_owned(self, ranch_id: str) -> bool:
         return self.get_owner(ranch_id) == self.own_address
 
+    def is_assigned(self, ranch_id: str) -> bool:
+        """Return whether this node owns the ranch while every node is live."""
+        cell = self._placement.cells.get(ranch_id)
+        return self.own_address in cell.addresses[:1] if cell else self.is_owned(ranch_id)
+
     def is_held(self, ranch_id: str) -> bool:
         """Return whether this node is the ranch's owner or its standby."""
         return self.own_address in self._nodes_by_ranch.get(ranch_id, ())

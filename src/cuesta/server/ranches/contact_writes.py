@@ -87,4 +87,5 @@ class ContactWrites:
         for contact in batch:
             if contacts.get(contact.dev_eui) is contact:
                 del contacts[contact.dev_eui]
+        self._ranches.record_contact_writes({contact.ranch_id for contact in batch})
         await self._first_contacts.record_saved_contacts(batch)

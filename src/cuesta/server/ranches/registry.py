@@ -3,6 +3,7 @@
 - A change notification loads a ranch's changed collars at once. Polling repairs a missed notification.
 - A copy is stale if another node may have handled the ranch's uplinks since its last complete load: when a
   standby takes over, and after this node was partitioned. It is reloaded before it is used.
+- A peer's status names the ranches that it has taken over, so this holds after an unnoticed partition too.
 - After a pause, that applies only to the ranches that a peer has used. The others continue from their
   revision.
 - If that reload does not finish within `CATCH_UP_TIMEOUT_S`, the stale copy is used. It holds only fences
@@ -42,6 +43,7 @@ POLL_INTERVAL_S = 1.0
 STANDBY_LOAD_TIME_S = 0.25 * POLL_INTERVAL_S
 # A peer with another view of the live nodes can send the uplinks of a ranch that this node does not own.
 UNOWNED_IDLE_TIMEOUT_S = 5.0
+MAX_TAKEOVER_AGE_S = 3600.0  # A ranch with any reporting collar is used far more often than this.
 
 
 @dataclass(slots=True, eq=False)
@@ -59,7 +61,9 @@ class LoadedRanch:
     needs_complete_load: bool = True  # Receipts and contacts may have changed, which no revision shows.
     invalidation_count: int = 0
     catch_up_deadline: float | None = None
-    used_at: float = 0.0
+    used_at: float = 0.0  # This is the time of the latest webhook, or of the write of its contact.
+    used_by_peer_at: float = -inf
+    reload_started_at: float = -inf  # This is the time of the latest complete load, or of its request.
     webhook_count: int = 0  # This counts the webhooks since the latest load report.
     waiting_webhook_count: int = 0
     load_task: asyncio.Task[None] | None = None
@@ -79,8 +83,17 @@ class LoadedRanch:
     def invalidate(self, needs_complete_load: bool = True) -> None:
         self.is_stale = True
         self.needs_complete_load |= needs_complete_load
+        if needs_complete_load:
+            self.reload_started_at = time.monotonic()
         self.invalidation_count += 1
         self.catch_up_deadline = None
+
+    def record_webhook(self, now: float) -> None:
+        """Call before checking `is_stale`. Until a webhook arrives, a peer's use is no reason to reload."""
+        if self.used_by_peer_at > self.reload_started_at:
+            self.invalidate()
+        self.used_at = now
+        self.webhook_count += 1
 
     def set_active(self, is_active: bool) -> None:
         if is_active != self.is_active:
@@ -181,8 +194,31 @@ class Ranches:
         since = time.monotonic() - duration_s
         if since < self._started_at:
             return self._ownership.list_ranch_ids()
-        use_times = self._unloaded_use_times | {key: ranch.used_at for key, ranch in self._ranches.items()}
+        use_times = self._get_use_times()
         return [key for key, used_at in use_times.items() if used_at > since or self._ownership.is_owned(key)]
+
+    def get_takeover_ages(self) -> dict[str, float]:
+        """Return the seconds since this node last used each ranch in place of its owner."""
+        now = time.monotonic()
+        return {
+            ranch_id: now - used_at
+            for ranch_id, used_at in self._get_use_times().items()
+            if used_at > max(now - MAX_TAKEOVER_AGE_S, 0) and not self._ownership.is_assigned(ranch_id)
+        }
+
+    def record_takeovers(self, ages_s: dict[str, float]) -> None:
+        """Take note of a peer's `get_takeover_ages`."""
+        now = time.monotonic()
+        for ranch_id in ages_s.keys() & self._ranches.keys():
+            ranch = self._ranches[ranch_id]
+            ranch.used_by_peer_at = max(ranch.used_by_peer_at, now - ages_s[ranch_id])
+
+    def record_contact_writes(self, ranch_ids: set[str]) -> None:
+        for ranch_id in ranch_ids & self._ranches.keys():
+            self._ranches[ranch_id].used_at = time.monotonic()
+
+    def _get_use_times(self) -> dict[str, float]:
+        return self._unloaded_use_times | {key: ranch.used_at for key, ranch in self._ranches.items()}
 
     def recover_from_pause(self, used_ranch_ids: Awaitable[Collection[str]]) -> None:
         """Make each active ranch stale, until it is known to be current and not among `used_ranch_ids`."""
@@ -296,6 +332,8 @@ class Ranches:
             await asyncio.wait([self._pause_check])
         invalidation_count = ranch.invalidation_count
         since_revision = 0 if ranch.needs_complete_load else ranch.revision or 0
+        if not since_revision:
+            ranch.reload_started_at = time.monotonic()
         changes = await load_ranch(self._database, ranch.ranch_id, self._settings.fleet_key, since_revision)
         records = {each.dev_eui: each async for batch in iterate_batches(changes.collars) for each in batch}
         self._store_changes(ranch, changes, records)

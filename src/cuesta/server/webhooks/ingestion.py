@@ -48,8 +48,7 @@ class Ingestion:
         started_at = time.monotonic()
         self._loop_monitor.detect_pause(started_at)
         ranch = self._ranches.activate(ranch_id)
-        ranch.used_at = started_at
-        ranch.webhook_count += 1
+        ranch.record_webhook(started_at)
         if ranch.load_task and not (ranch.is_stale or ranch.has_collar(event.dev_eui)):
             return self._finish_load_and_apply(ranch, event, started_at)
         return (self._catch_up_and_apply if ranch.is_stale else self._apply_event)(ranch, event, started_at)

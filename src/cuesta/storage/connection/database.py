@@ -18,6 +18,7 @@ import asyncpg
 
 from cuesta.storage.connection.discovery import PrimaryFinder
 from cuesta.storage.connection.preemption import (
+    MARK_MAINTENANCE,
     MARK_PREEMPTIBLE,
     SESSION_LOSS_ERRORS,
     Priority,
@@ -95,6 +96,15 @@ class Database:
         self._finder.close()
         if self._primary:
             self._primary.close()
+
+    async def can_commit(self) -> bool:
+        """Run a barrier. It has its own connection, so a busy pool does not delay it."""
+        try:
+            async with self._use_primary(TIMEOUT_S) as primary:
+                await primary.wait_for_replication()
+        except StoreUnavailableError:
+            return False
+        return True
 
     async def fetch(self, query: str, *arguments: object) -> list[asyncpg.Record]:
         """Run one read-only statement."""
@@ -234,7 +244,7 @@ async def _begin(
     async with lock or nullcontext(), primary.acquire(deadline) as connection:
         statements = [f"BEGIN ISOLATION LEVEL {isolation}", *settings]
         if not timeout_s:
-            statements.append(_DISABLE_TIMEOUTS)
+            statements += _DISABLE_TIMEOUTS, MARK_MAINTENANCE
         elif connection.get_server_version().major >= _TRANSACTION_TIMEOUT_MAJOR_VERSION:
             # No other timeout ends the session of a node that is suspended between Parse and Bind.
             statements.append(f"SET LOCAL transaction_timeout = '{timeout_s:.3f}s'")

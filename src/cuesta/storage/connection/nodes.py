@@ -1,6 +1,7 @@
 """The directory through which backend nodes find each other."""
 
 from cuesta.storage.connection.database import Database
+from cuesta.storage.connection.preemption import TERMINATE_ABANDONED_SESSIONS
 
 
 async def register_node(database: Database, address: str) -> None:
@@ -21,6 +22,11 @@ async def list_nodes(database: Database) -> dict[str, float]:
 async def read_database_time(database: Database) -> float:
     [(now,)] = await database.poll("SELECT date_part('epoch', clock_timestamp())")
     return float(now)
+
+
+async def terminate_abandoned_sessions(database: Database) -> None:
+    """Release the locks of the nodes that have failed in the middle of a statement."""
+    await database.poll(TERMINATE_ABANDONED_SESSIONS)
 
 
 async def remove_node(database: Database, address: str) -> None:

@@ -25,6 +25,15 @@ SESSION_LOSS_ERRORS = (
 
 _APPLICATION_NAME = "cuesta preemptible"
 MARK_PREEMPTIBLE = f"SET LOCAL application_name = '{_APPLICATION_NAME}'"
+MARK_MAINTENANCE = "SET LOCAL application_name = 'cuesta maintenance'"  # Nothing aborts such a transaction.
+
+# A session counts as active from a Parse until its Sync, so the idle timeout misses it if its node fails.
+TERMINATE_ABANDONED_SESSIONS = f"""
+    SELECT pg_terminate_backend(pid) FROM pg_catalog.pg_stat_activity
+    WHERE application_name IN ('cuesta', '{_APPLICATION_NAME}') AND usename = current_user
+        AND datname = current_database() AND state = 'active' AND wait_event = 'ClientRead'
+        AND query_start < now() - current_setting('idle_in_transaction_session_timeout')::interval
+"""
 
 # A session that waits for the standby has already committed.
 _TERMINATE_BLOCKERS = f"""

@@ -1,0 +1,96 @@
+"""Decides whether a peer can do this node's job better, because only the peer reaches a dependency.
+
+The dependencies are the database and each network server. An outage that affects every node moves no ranch.
+"""
+
+import time
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from functools import partial
+from math import inf
+
+from cuesta.server.connections.messages import NodeStatus
+from cuesta.server.overload import SILENCE_TIMEOUT_S
+from cuesta.server.runtime.tasks import BackgroundTasks
+
+DATABASE = "the database"
+PROBE_INTERVAL_S = 1.0
+_SUCCESS_LIFETIME_S = 2.5
+# This exceeds `_SUCCESS_LIFETIME_S` and a heartbeat, by which nodes can disagree about a common outage.
+SETTLING_TIME_S = 4.0
+
+Probe = Callable[[], Awaitable[bool]]
+
+
+@dataclass(slots=True)
+class _Dependency:
+    succeeded_at: float = -inf
+    failed_at: float = -inf
+    missing_since: float = inf  # Since this time, a peer has reached it and this node has not.
+
+    @property
+    def is_failing(self) -> bool:
+        return self.failed_at > self.succeeded_at
+
+
+class Dependencies:
+    def __init__(self, tasks: BackgroundTasks) -> None:
+        self.missing_name: str | None = None  # The node hands over its ranches while this is set.
+        self._tasks = tasks
+        self._dependencies: dict[str, _Dependency] = {}
+        self._peer_statuses: dict[str, tuple[float, NodeStatus]] = {}  # Each has its expiry time.
+
+    def start_probe(self, name: str, probe: Probe) -> None:
+        if name not in self._dependencies:
+            dependency = self._dependencies[name] = _Dependency()
+            self._tasks.start_periodic(partial(_probe_dependency, dependency, probe), PROBE_INTERVAL_S)
+
+    def list_reachable(self) -> list[str]:
+        since = time.monotonic() - _SUCCESS_LIFETIME_S
+        return [
+            name
+            for name, each in self._dependencies.items()
+            if each.succeeded_at > max(since, each.failed_at)
+        ]
+
+    def record_peer_status(self, status: NodeStatus) -> None:
+        self._peer_statuses[status.address] = time.monotonic() + SILENCE_TIMEOUT_S, status
+
+    def _is_reachable_only_by_peer(self, name: str) -> bool:
+        """Return whether a serving peer reaches `name` and all that this node does, but this node fails."""
+        if name not in self._dependencies or not self._dependencies[name].is_failing:
+            return False
+        names = {name, *self.list_reachable()}
+        return any(names.issubset(status.reachable_dependencies) for status in self._list_serving_peers())
+
+    def compare_with_peers(self) -> None:
+        """Update `missing_name`. It outlasts a later common outage, in which a peer has newer fences."""
+        now = time.monotonic()
+        for name, dependency in self._dependencies.items():
+            dependency.missing_since = (
+                min(dependency.missing_since, now) if self._is_reachable_only_by_peer(name) else inf
+            )
+            if now - dependency.missing_since > SETTLING_TIME_S:
+                self.missing_name = name
+        if self.missing_name:
+            dependency = self._dependencies[self.missing_name]
+            if (
+                dependency.succeeded_at - dependency.failed_at > SETTLING_TIME_S
+                or not self._list_serving_peers()
+            ):
+                self.missing_name = None
+
+    def _list_serving_peers(self) -> list[NodeStatus]:
+        now = time.monotonic()
+        return [
+            status
+            for expires_at, status in self._peer_statuses.values()
+            if status.is_serving and expires_at > now
+        ]
+
+
+async def _probe_dependency(dependency: _Dependency, probe: Probe) -> None:
+    if await probe():
+        dependency.succeeded_at = time.monotonic()
+    else:
+        dependency.failed_at = time.monotonic()

@@ -1,0 +1,143 @@
+"""Each single link of a node is cut while the collars of several ranches report through the ingress."""
+
+import asyncio
+import contextlib
+
+import pytest
+import pytest_asyncio
+
+from cuesta.cluster.tasks import wait_until
+from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
+from cuesta.storage.errors import StoreUnavailableError
+from cuesta.storage.ranches.transactions import write_ranch
+from tests.support.node_harness import start_harness
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+FAILOVER_TIMEOUT_S = 20  # This is the longest failover that the manual states.
+RANCH_COUNT = 12
+
+
+@pytest_asyncio.fixture(scope="module", loop_scope="module")
+async def harness(tmp_path_factory):
+    async with start_harness(tmp_path_factory.mktemp("cluster"), 3, partitionable=True) as running_harness:
+        yield running_harness
+
+
+@pytest_asyncio.fixture(loop_scope="module")
+async def collar(harness):
+    await harness.wait_until_healthy()
+    new_collar = await harness.create_collar()
+    await harness.wait_until_placed(new_collar.ranch_id)
+    await new_collar.confirm_new_edit()
+    return new_collar
+
+
+@contextlib.asynccontextmanager
+async def cut_links(cluster, node, *links):
+    services = {
+        "database": cluster.database.nodes,
+        "peers": [each for each in cluster.nodes if each is not node],
+        "ingress": cluster.ingresses,
+        "load_balancers": cluster.load_balancers,
+        "network_server": [],
+    }
+    for link in links:
+        await cluster.context.network.cut_link(node, services[link])
+    try:
+        yield
+    finally:
+        await cluster.context.network.heal_partitions()
+
+
+async def report_continuously(collar, webhook_url):
+    while True:
+        await collar.send_uplink(webhook_url)
+        await asyncio.sleep(0.1)
+
+
+async def assert_no_regression(collar):
+    confirmed_version = 0
+    while True:
+        status = await collar.get_status()
+        assert confirmed_version <= status.confirmed_version <= collar.firmware.flash.active.version
+        confirmed_version = status.confirmed_version
+        await asyncio.sleep(0.2)
+
+
+async def wait_until_confirmed(collar, version):
+    async def is_confirmed():
+        return (await collar.get_status()).confirmed_version == version
+
+    await wait_until(f"{collar.ranch_id} has confirmed version {version}", is_confirmed)
+
+
+async def release_ranch(collar):
+    async with asyncio.timeout(FAILOVER_TIMEOUT_S):
+        version = (await collar.ranch.release_ranch()).version
+        await wait_until_confirmed(collar, version)
+
+
+@pytest.mark.parametrize("link", ["database", "network_server", "peers", "ingress", "load_balancers"])
+async def test_a_release_reaches_every_collar_and_no_status_regresses(harness, collar, link):
+    cluster = harness.cluster
+    collars = [collar, *[await harness.create_collar() for _ in range(RANCH_COUNT - 1)]]
+    await asyncio.gather(*(each.confirm_new_edit() for each in collars))
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(report_continuously(each, cluster.webhook_url)) for each in collars]
+        tasks += [group.create_task(assert_no_regression(each)) for each in collars]
+        async with cut_links(cluster, collar.list_nodes()[0], link):
+            await asyncio.gather(*map(release_ranch, collars))
+        await harness.wait_until_healthy()
+        await asyncio.gather(*[wait_until_confirmed(each, await each.save_edit()) for each in collars])
+        for task in tasks:
+            task.cancel()
+
+
+@pytest.mark.parametrize("links", [("ingress", "peers"), ("network_server",)])
+async def test_a_returning_owner_knows_the_uplinks_that_its_standby_handled(harness, collar, links):
+    owner, standby, _ = collar.list_nodes()
+    webhook_url = harness.cluster.webhook_url
+    async with cut_links(harness.cluster, owner, *links):
+        await harness.wait_for_metric(standby, ("cuesta_peer_up", owner.endpoint.address), 0)
+        await collar.confirm_new_edit(webhook_url)
+        previous_contact_at = (await collar.get_status()).last_contact_at
+        assert await collar.send_uplink(webhook_url) == 204
+
+        async def has_new_contact():
+            return (await collar.get_status()).last_contact_at > previous_contact_at
+
+        await wait_until("the standby has written the contact", has_new_contact)
+    await harness.wait_until_healthy()
+    await collar.save_edit()
+    request_count = len(harness.queue_requests)
+    assert (await harness.post(webhook_url + collar.path, collar.sent_bodies[-1])).status == 204
+    assert harness.queue_requests[request_count:] == []  # A duplicate gets no fragment.
+
+
+async def test_a_database_outage_moves_no_ranch(harness, collar):
+    def count_handovers():
+        return sum(
+            node.log_path.read_text().count("dependency_unreachable") for node in harness.cluster.nodes
+        )
+
+    expected_count = count_handovers()
+    async with harness.inject_fault("pause"):
+        await asyncio.sleep(10)
+    await harness.wait_until_healthy()
+    await collar.confirm_new_edit()
+    assert count_handovers() == expected_count
+
+
+async def test_a_node_that_fails_between_parse_and_bind_does_not_block_a_release(harness, collar):
+    async def abandon_transaction(database):
+        async with write_ranch(database, collar.ranch_id, 0, BULK_TIMEOUT_S, "urgent") as ranch:
+            await ranch.connection.prepare("SELECT 1")
+            await asyncio.wait_for(collar.ranch.release_ranch(), FAILOVER_TIMEOUT_S)
+            is_released.set()
+
+    is_released = asyncio.Event()
+    async with Database(harness.cluster.database.url) as database:
+        with pytest.raises(StoreUnavailableError):
+            await abandon_transaction(database)
+    assert is_released.is_set()
