@@ -21,7 +21,7 @@ from tests.reproductions.support.proxied_nodes import TcpProxy, start_proxied_no
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
 from tests.reproductions.support.times import sleep_until
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 MAX_DURATION_S = 20
 is_armed, is_cut = threading.Event(), threading.Event()
@@ -89,7 +89,6 @@ def find_violations(cluster):
             yield f"the emergency release took {duration_s:.0f} s, with the statuses {statuses}"
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_failed_node_blocks_release():
     with start_cluster(node_count=2) as cluster:
         assert_no_violations(find_violations(cluster))

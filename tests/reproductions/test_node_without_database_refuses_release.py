@@ -20,7 +20,7 @@ from tests.reproductions.support.processes import list_own_processes, signal_pro
 from tests.reproductions.support.proxied_nodes import start_proxied_node
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 DURATION_S = 60
 
@@ -81,7 +81,6 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_node_without_database_refuses_release():
     with start_cluster(node_count=2) as cluster:
         assert_no_violations(find_violations(cluster))

@@ -18,7 +18,7 @@ from tests.reproductions.support.proxied_nodes import create_owned_ranch, start_
 from tests.reproductions.support.responses import send_request
 from tests.reproductions.support.shapes import get_center
 from tests.reproductions.support.times import wait_until
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 DURATION_S = 90
 
@@ -62,7 +62,6 @@ def find_violations(cluster):
             print("complete after the node was killed:", wait_until(is_release_complete, 30, 1))
 
 
-@mark_open_bug()
 def test_owner_without_database_keeps_ranches():
     with start_cluster(node_count=2) as cluster:
         assert_no_violations(find_violations(cluster))

@@ -17,7 +17,7 @@ from tests.reproductions.support.clusters import start_cluster
 from tests.reproductions.support.processes import list_own_processes, pause_processes
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 CLIENT_TIMEOUT_S = 90
 
@@ -67,7 +67,6 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_paused_machine_saves_refused_edit():
     with start_cluster(node_count=3) as cluster:
         assert_no_violations(find_violations(cluster))

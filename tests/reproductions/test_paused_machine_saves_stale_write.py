@@ -20,7 +20,7 @@ from tests.reproductions.support.commands import build_environment, run_command,
 from tests.reproductions.support.processes import list_process_tree, signal_processes
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 RANCH_COUNT = 8
 
@@ -68,7 +68,6 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_paused_machine_saves_stale_write():
     with start_cluster(node_count=2) as cluster:
         assert_no_violations(find_violations(cluster))

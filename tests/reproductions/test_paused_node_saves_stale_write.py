@@ -23,7 +23,7 @@ from tests.reproductions.support.clusters import start_cluster
 from tests.reproductions.support.processes import list_process_tree, signal_processes
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 RANCH_COUNT, ROUND_COUNT = 12, 6
 
@@ -72,7 +72,6 @@ def find_violations(cluster, pauses_only_workers):
 
 
 @pytest.mark.parametrize("pauses_only_workers", [False, True])
-@mark_open_bug(depends_on_timing=True)
 def test_paused_node_saves_stale_write(pauses_only_workers):
     with start_cluster(node_count=2) as cluster:
         assert_no_violations(find_violations(cluster, pauses_only_workers and not IS_CONTROL))

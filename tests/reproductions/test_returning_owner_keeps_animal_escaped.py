@@ -15,7 +15,7 @@ from tests.reproductions.support.clusters import start_cluster
 from tests.reproductions.support.proxied_nodes import create_owned_ranch, start_proxied_node
 from tests.reproductions.support.shapes import get_center
 from tests.reproductions.support.times import wait_until
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -48,7 +48,6 @@ def find_violations(cluster):
             yield f"after 40 inside reports, the herd has escaped_count={ranch.get_herd()['escaped_count']}"
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_returning_owner_keeps_animal_escaped():
     with start_cluster(node_count=2) as cluster:
         assert_no_violations(find_violations(cluster))

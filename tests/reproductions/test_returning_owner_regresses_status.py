@@ -17,7 +17,7 @@ from tests.reproductions.support.clusters import start_cluster
 from tests.reproductions.support.proxied_nodes import create_owned_ranch, start_proxied_node
 from tests.reproductions.support.shapes import build_paddock
 from tests.reproductions.support.times import wait_until
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -51,7 +51,6 @@ def find_violations(cluster):
             )
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_returning_owner_regresses_status():
     with start_cluster(node_count=2) as cluster:
         assert_no_violations(find_violations(cluster))

@@ -22,7 +22,7 @@ from urllib.parse import urlsplit
 from tests.reproductions.support.clusters import start_cluster
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 CONNECTION_COUNT, DURATION_S = 1500, 25
 
@@ -84,7 +84,6 @@ def find_violations(cluster):
         yield f"{len(refusals)} of {len(release_outcomes)} releases of ranch B were refused"
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_urgent_edits_refuse_other_ranch_release():
     with start_cluster(node_count=1) as cluster:
         assert_no_violations(find_violations(cluster))
