@@ -57,8 +57,8 @@ def translate_cluster_errors() -> Iterator[None]:
 def start_etcd(config_path: Path, program: str) -> None:
     """Run etcd as soon as an old or empty disk cannot vote."""
     config = read_state(config_path, EtcdStartConfig)
-    cluster_state = asyncio.run(prepare_etcd_start(config, sys.stderr))
-    _execute_program([program, "--config-file", f"{config.config_directory}/etcd-{cluster_state}.yml"])
+    mode = asyncio.run(prepare_etcd_start(config, sys.stderr))
+    _execute_program([program, "--config-file", f"{config.config_directory}/{mode.config_name}"])
 
 
 @app.command("start-database", hidden=True)

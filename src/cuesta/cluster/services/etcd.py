@@ -43,14 +43,14 @@ class EtcdMember(Service):
         write_service_files(self.directory, self._context.identity.to_files())
         start_config = self.build_start_config()
         with self.log_path.open("a") as log:
-            cluster_state = await prepare_etcd_start(start_config, log)
+            mode = await prepare_etcd_start(start_config, log)
         config = render_template(
             "etcd.yml",
             member=start_config,
             client_listen_address=self.endpoint.listen_address,
             config_directory=".",
             data_directory="data",
-            cluster_state=cluster_state,
+            mode=mode,
         )
         write_service_files(self.directory, {"etcd.yml": config})
         return Command([program, "--config-file", "etcd.yml"], ETCD_ENVIRONMENT, self.directory)

@@ -5,7 +5,6 @@ Each service has its own account and configuration directory, and receives only 
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import get_args
 
 import msgspec
 
@@ -31,7 +30,7 @@ from cuesta.deploy.files import format_environment
 from cuesta.deploy.hosts import layout
 from cuesta.deploy.hosts.layout import BIN_DIRECTORY, CONFIG_ROOT, PORTS, STATE_ROOT
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
-from cuesta.deploy.recovery.etcd_start import ClusterState, EtcdAddresses, EtcdStartConfig
+from cuesta.deploy.recovery.etcd_start import EtcdAddresses, EtcdStartConfig
 from cuesta.deploy.recovery.peer import Peer
 
 DATABASE_AUTHORITY_PATH = CONFIG_ROOT / "backend/database-authority.crt"
@@ -144,14 +143,14 @@ class Deployment:
             "etcdctl.env": format_environment(etcdctl_variables),
             **self.identity.to_files(),
         }
-        for cluster_state in get_args(ClusterState):
-            files[f"etcd-{cluster_state}.yml"] = render_template(
+        for mode in start_config.list_start_modes():
+            files[mode.config_name] = render_template(
                 "etcd.yml",
                 member=start_config,
                 client_listen_address=self._get_endpoint(index, "etcd_client").listen_address,
                 config_directory=start_config.config_directory,
                 data_directory=start_config.data_directory,
-                cluster_state=cluster_state,
+                mode=mode,
             )
         command = f"cuesta deploy start-etcd {layout.ETCD_START_PATH} {BIN_DIRECTORY}/etcd"
         directives = [f"Environment={name}={value}" for name, value in ETCD_ENVIRONMENT.items()]

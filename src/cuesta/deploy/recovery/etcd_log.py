@@ -15,6 +15,8 @@ RECORD_TYPE_FIELD, RECORD_DATA_FIELD = 1, 3  # These are field numbers of walpb.
 ENTRY_TYPE, ENTRY_TERM_FIELD, ENTRY_INDEX_FIELD = 2, 2, 3
 # These are the record type and field numbers of walpb.Snapshot.
 SNAPSHOT_TYPE, SNAPSHOT_TERM_FIELD, SNAPSHOT_INDEX_FIELD = 5, 2, 1
+# These are the record type and field number of etcdserverpb.Metadata.
+METADATA_TYPE, METADATA_MEMBER_ID_FIELD = 1, 1
 
 
 class LogPosition(NamedTuple):
@@ -33,7 +35,7 @@ def read_log_position(data_directory: Path) -> LogPosition:
         for record_type, fields in _decode_records(segment.read_bytes()):
             if record_type == ENTRY_TYPE:  # An entry replaces all earlier ones from its index on.
                 last_entry = LogPosition(fields[ENTRY_TERM_FIELD], fields[ENTRY_INDEX_FIELD])
-            else:
+            elif record_type == SNAPSHOT_TYPE:
                 snapshot = LogPosition(fields[SNAPSHOT_TERM_FIELD], fields[SNAPSHOT_INDEX_FIELD])
                 last_snapshot = max(last_snapshot, snapshot)
         if last_entry != EMPTY_LOG:
@@ -41,15 +43,23 @@ def read_log_position(data_directory: Path) -> LogPosition:
     return max(last_entry, last_snapshot)
 
 
+def read_member_id(data_directory: Path) -> int | None:
+    for segment in (data_directory / "member" / "wal").glob("*.wal"):
+        for record_type, fields in _decode_records(segment.read_bytes()):
+            if record_type == METADATA_TYPE:
+                return int(fields[METADATA_MEMBER_ID_FIELD])
+    return None
+
+
 def _decode_records(segment: bytes) -> Iterator[tuple[int, dict[int, Any]]]:
-    """Yield the entry and snapshot records that precede the preallocated zeros or a torn write."""
+    """Yield the metadata, entry and snapshot records that precede the preallocated zeros or a torn write."""
     offset = 0
     while offset + FRAME_HEADER.size <= len(segment):
         length = FRAME_HEADER.unpack_from(segment, offset)[0] % 2**56
         offset += FRAME_HEADER.size
         try:
             record = _decode_fields(segment[offset : offset + length])
-            if record[RECORD_TYPE_FIELD] in (ENTRY_TYPE, SNAPSHOT_TYPE):
+            if record[RECORD_TYPE_FIELD] in (METADATA_TYPE, ENTRY_TYPE, SNAPSHOT_TYPE):
                 yield record[RECORD_TYPE_FIELD], _decode_fields(record[RECORD_DATA_FIELD])
         except (DecodeError, KeyError):
             return
