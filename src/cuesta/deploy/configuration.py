@@ -61,7 +61,7 @@ def render_template(name: str, /, **variables: object) -> str:
 
 def render_patroni_files(**variables: object) -> dict[str, str]:
     """Render patroni.yml and the files that it names, all from the variables of the former."""
-    names = "patroni.yml", "postgres.sh", "pre_promote.sh", "bootstrap.sql"
+    names = "patroni.yml", "postgres.sh", "pg_rewind.sh", "copy_standby.sh", "pre_promote.sh", "bootstrap.sql"
     return {name: render_template(name, **variables) for name in names}
 
 

@@ -22,7 +22,7 @@ from cuesta.deploy.recovery.peer import Peer
 DIRECTORY_PLACEHOLDER = "/proc/0/fd/9"
 LAUNCH_SCRIPT = f"""
 umask 077 && exec 9< . && directory=/proc/$$/fd/9 &&
-sed -i "s|{DIRECTORY_PLACEHOLDER}|$directory|g" patroni.yml &&
+sed -i "s|{DIRECTORY_PLACEHOLDER}|$directory|g" patroni.yml *.sh &&
 cd / && PYTHONPATH=$directory exec "$1" "$directory/patroni.yml"
 """
 # Patroni must not resolve that link back into the inaccessible path. The directory contains no other link.

@@ -23,7 +23,8 @@ from cuesta.deploy.probes import Client, create_client
 from cuesta.deploy.recovery.blocking import StartBlockedError, retry_while_blocked
 from cuesta.deploy.recovery.leader_state import Changes, LeaderState, fetch_leader_state
 from cuesta.deploy.recovery.peer import Peer
-from cuesta.deploy.recovery.wal_position import EMPTY_DISK, fetch_final_positions, read_last_record_position
+from cuesta.deploy.recovery.position_survey import PositionSurvey
+from cuesta.deploy.recovery.wal_position import EMPTY_DISK, read_last_record_position
 
 # A name with this prefix matches no Patroni member, but still records which standby was synchronous.
 RESTARTED_PREFIX = "restarted:"
@@ -49,15 +50,15 @@ class DatabaseStartConfig(msgspec.Struct, frozen=True):
 async def prepare_database_start(config: DatabaseStartConfig, log: TextIO) -> None:
     """Wait, without a timeout, until starting Patroni cannot lose an acknowledged commit."""
     async with create_client(config.identity) as client:
-        await retry_while_blocked("Patroni", lambda: _attempt_start(client, config), log)
+        survey = PositionSurvey(client)
+        await retry_while_blocked("Patroni", lambda: _attempt_start(client, config, survey), log)
 
 
-async def _attempt_start(client: Client, config: DatabaseStartConfig) -> None:
+async def _attempt_start(client: Client, config: DatabaseStartConfig, survey: PositionSurvey) -> None:
     state = await fetch_leader_state(client, config.etcd_addresses)
     if state is None:
         raise StartBlockedError("etcd has no quorum")
-    if state.is_bootstrap_unfinished:
-        _move_partial_data_aside(Path(config.data_directory))
+    _move_partial_data_aside(Path(config.data_directory), state)
     changes = _build_withdrawal(state, config.name) | _build_settings_update(state, config)
     if state.get_object("sync").get("leader") != config.name:
         await _apply_changes(client, state, changes)
@@ -65,14 +66,16 @@ async def _attempt_start(client: Client, config: DatabaseStartConfig) -> None:
     if changes:
         await _apply_changes(client, state, changes)
         raise StartBlockedError("the node was the leader")
-    successor = state.values["leader"] or await _request_failover(client, config, state)
+    successor = state.values["leader"] or await _request_failover(client, config, state, survey)
     if successor != config.name:
         raise StartBlockedError(f"{successor} has not been promoted yet")
 
 
-def _move_partial_data_aside(data_directory: Path) -> None:
-    """Patroni would adopt a half-initialized database. A restored one is complete, and has a history file."""
-    if data_directory.exists() and not any(data_directory.glob("pg_wal/*.history")):
+def _move_partial_data_aside(data_directory: Path, state: LeaderState) -> None:
+    """Patroni would adopt a half-initialized database, and never replaces one without a control file."""
+    # A database that was restored during the bootstrap is complete, and has a history file.
+    required_pattern = "pg_wal/*.history" if state.is_bootstrap_unfinished else "global/pg_control"
+    if any(data_directory.glob("*")) and not any(data_directory.glob(required_pattern)):
         data_directory.rename(data_directory.with_suffix(f".unfinished-{time.time_ns()}"))
 
 
@@ -102,22 +105,25 @@ def _build_settings_update(state: LeaderState, config: DatabaseStartConfig) -> C
     return {} if settings == state.get_object("config") else {"config": settings}
 
 
-async def _request_failover(client: Client, config: DatabaseStartConfig, state: LeaderState) -> str:
+async def _request_failover(
+    client: Client, config: DatabaseStartConfig, state: LeaderState, survey: PositionSurvey
+) -> str:
     """Return the candidate. A pending failover, such as an operator's, is kept."""
     failover = state.get_object("failover")
     if "member" not in failover or "leader" in failover:
         for name in config.peers.keys() & state.list_synchronous_standbys():
             if await config.peers[name].fetch_status(client, "health"):
                 return "a synchronous standby"  # Patroni selects the one with more WAL.
-        failover = {"member": await _select_successor(client, config, state)}
-        await _apply_changes(client, state, {"failover": failover})
+        failover = {"member": await _select_successor(config, state, survey)}
+        await _apply_changes(client, state, {"failover": failover, "positions": None})
     return str(failover["member"])
 
 
-async def _select_successor(client: Client, config: DatabaseStartConfig, state: LeaderState) -> str:
+async def _select_successor(config: DatabaseStartConfig, state: LeaderState, survey: PositionSurvey) -> str:
     synchronous_names = [name.removeprefix(RESTARTED_PREFIX) for name in state.list_synchronous_standbys()]
     names = synchronous_names or list(config.peers)
-    positions = await fetch_final_positions(client, {name: config.peers[name] for name in names})
+    result = await survey.fetch_positions(state, {name: config.peers[name] for name in names})
+    positions = result.positions
     # Each synchronous standby has every commit. While none is recorded, any standby can acknowledge one.
     if len(positions) < (1 if synchronous_names else len(names)):
         missing_names = " or ".join(name for name in names if name not in positions)
@@ -129,9 +135,13 @@ async def _select_successor(client: Client, config: DatabaseStartConfig, state: 
     )
     if own_position == EMPTY_DISK and (max if synchronous_names else min)(positions.values()) == EMPTY_DISK:
         raise StartBlockedError("the disks of the leader and of a standby are both empty")
-    most_advanced = max(positions, key=positions.__getitem__)
+    most_advanced = result.find_most_advanced()
     # If the positions are equal, this node's last record starts where the standby's WAL ends.
-    return config.name if own_position >= positions[most_advanced] else most_advanced
+    if own_position >= positions[most_advanced]:
+        return config.name
+    if most_advanced in result.stopped_names:
+        raise StartBlockedError(f"{most_advanced} has the longest WAL, and has not finished starting")
+    return most_advanced
 
 
 async def _apply_changes(client: Client, state: LeaderState, changes: Changes) -> None:

@@ -9,8 +9,9 @@ from cuesta.deploy.probes import Client, fetch_json
 
 # The prefix consists of Patroni's default namespace and the scope in patroni.yml.
 KEY_PREFIX = "/service/cuesta/"
+LEASE_TTL_S = 20  # This equals `ttl` in patroni.yml.
 
-Key = Literal["leader", "sync", "failover", "config", "initialize"]
+Key = Literal["leader", "sync", "failover", "config", "initialize", "positions"]  # Patroni ignores the last.
 Changes = dict[Key, dict[str, Any] | None]  # A value of None deletes the key.
 
 
@@ -18,7 +19,7 @@ Changes = dict[Key, dict[str, Any] | None]  # A value of None deletes the key.
 class LeaderState:
     """One linearizable read of all keys. An absent key has the value "" and the revision 0."""
 
-    transaction_url: str
+    api_url: str
     values: dict[Key, str]
     revisions: dict[Key, int]
 
@@ -35,17 +36,38 @@ class LeaderState:
 
     async def compare_and_set(self, client: Client, changes: Changes) -> bool:
         """Apply `changes` atomically, unless any key has changed since the read."""
+        requests = [
+            {"request_delete_range": {"key": encode_key(key)}}
+            if value is None
+            else _build_put(key, json.dumps(value))
+            for key, value in changes.items()
+        ]
+        return await self._commit_requests(client, requests)
+
+    async def transfer_lease(self, client: Client, name: str) -> bool:
+        """Make node `name` the leader, unless any key has changed since the read."""
+        previous_leases = await fetch_json(client, f"{self.api_url}/lease/leases", {})
+        lease = await fetch_json(client, f"{self.api_url}/lease/grant", {"TTL": LEASE_TTL_S})
+        if not previous_leases or not lease:
+            return False
+        # The new revision of the sync key aborts a change of standbys that the former leader has begun.
+        requests = [_build_put("leader", name, lease=lease["ID"]), _build_put("sync", self.values["sync"])]
+        if not await self._commit_requests(client, requests):
+            return False
+        # An etcd member with a hung disk renews leases, but reports no change of a key. A Patroni leaves it
+        # only when a write times out, so make each of them request a new lease.
+        for previous_lease in previous_leases.get("leases", []):
+            await fetch_json(client, f"{self.api_url}/lease/revoke", previous_lease)
+        return True
+
+    async def _commit_requests(self, client: Client, requests: list[dict[str, Any]]) -> bool:
         comparisons = [
             {"key": encode_key(key), "target": "MOD", "mod_revision": revision}
             for key, revision in self.revisions.items()
         ]
-        requests = [
-            {"request_delete_range": {"key": encode_key(key)}}
-            if value is None
-            else {"request_put": {"key": encode_key(key), "value": _encode_text(json.dumps(value))}}
-            for key, value in changes.items()
-        ]
-        result = await fetch_json(client, self.transaction_url, {"compare": comparisons, "success": requests})
+        result = await fetch_json(
+            client, f"{self.api_url}/kv/txn", {"compare": comparisons, "success": requests}
+        )
         return bool(result.get("succeeded"))
 
 
@@ -54,8 +76,8 @@ async def fetch_leader_state(client: Client, etcd_addresses: list[str]) -> Leade
     keys = get_args(Key)
     requests = [{"request_range": {"key": encode_key(key)}} for key in keys]
     for address in etcd_addresses:
-        url = f"https://{address}/v3/kv/txn"
-        if result := await fetch_json(client, url, {"success": requests}):
+        url = f"https://{address}/v3"
+        if result := await fetch_json(client, f"{url}/kv/txn", {"success": requests}):
             values, revisions = {}, {}
             for key, response in zip(keys, result["responses"], strict=True):
                 [entry] = response["response_range"].get("kvs", [{}])
@@ -67,6 +89,10 @@ async def fetch_leader_state(client: Client, etcd_addresses: list[str]) -> Leade
 
 def encode_key(key: Key) -> str:
     return _encode_text(KEY_PREFIX + key)
+
+
+def _build_put(key: Key, value: str, **options: str) -> dict[str, Any]:
+    return {"request_put": {"key": encode_key(key), "value": _encode_text(value), **options}}
 
 
 def _encode_text(text: str) -> str:

@@ -6,10 +6,20 @@ from cuesta.deploy.probes import create_client
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 from cuesta.deploy.recovery.interrupted_bootstrap import release_bootstrap_lock_forever
 from cuesta.deploy.recovery.lease_expiry import expire_leases_forever
+from cuesta.deploy.recovery.stalled_primary import replace_stalled_primary_forever
 from cuesta.deploy.recovery.standby_repair import repair_standby_forever
+from cuesta.deploy.recovery.stopped_standby import report_disk_position_forever
+
+RECOVERY_TASKS = (
+    repair_standby_forever,
+    expire_leases_forever,
+    replace_stalled_primary_forever,
+    report_disk_position_forever,
+    release_bootstrap_lock_forever,
+)
 
 
 async def run_recovery_tasks(config: DatabaseStartConfig) -> None:
     async with create_client(config.identity) as client, asyncio.TaskGroup() as tasks:
-        for run_forever in (repair_standby_forever, expire_leases_forever, release_bootstrap_lock_forever):
+        for run_forever in RECOVERY_TASKS:
             tasks.create_task(run_forever(client, config))

@@ -13,7 +13,8 @@ from cuesta.deploy.recovery.etcd_exchange import confirm_disk, is_member_reachab
 from cuesta.deploy.recovery.etcd_start import EtcdStartConfig
 from cuesta.deploy.recovery.leader_state import Changes, fetch_leader_state
 from cuesta.deploy.recovery.peer import Peer
-from cuesta.deploy.recovery.wal_position import EMPTY_DISK, fetch_final_positions
+from cuesta.deploy.recovery.position_survey import PositionSurvey
+from cuesta.deploy.recovery.wal_position import EMPTY_DISK
 
 RESUMPTION_TIMEOUT_S = 120  # This covers the expiry of the leader lease, and crash recovery.
 
@@ -34,9 +35,12 @@ async def resume_writes(etcd: EtcdStartConfig, database: DatabaseStartConfig) ->
             silent_addresses = " and ".join(address for address in addresses if address not in survivors)
             raise ClusterError(f"two machines are required, but etcd does not answer on {silent_addresses}")
         obstacle: str | None = None
+        survey = PositionSurvey(client)
         try:
             async with asyncio.timeout(RESUMPTION_TIMEOUT_S):
-                while obstacle := await _attempt_promotion(client, database, dict(survivors.values())):
+                while obstacle := await _attempt_promotion(
+                    client, database, dict(survivors.values()), survey
+                ):
                     await asyncio.gather(*(confirm_disk(client, address) for address in survivors))
                     await asyncio.sleep(RETRY_INTERVAL_S)
         except TimeoutError:
@@ -44,7 +48,7 @@ async def resume_writes(etcd: EtcdStartConfig, database: DatabaseStartConfig) ->
 
 
 async def _attempt_promotion(
-    client: Client, config: DatabaseStartConfig, nodes: dict[str, Peer]
+    client: Client, config: DatabaseStartConfig, nodes: dict[str, Peer], survey: PositionSurvey
 ) -> str | None:
     """Return why none of `nodes` is the primary yet."""
     state = await fetch_leader_state(client, [config.local_etcd_address])
@@ -64,9 +68,11 @@ async def _attempt_promotion(
         updated_sync = sync | {"sync_standby": RESTARTED_PREFIX + standby}
         changes = {"failover": None} if sync == updated_sync else {"failover": None, "sync": updated_sync}
     else:
-        positions = await fetch_final_positions(client, nodes)
-        if names := [name for name in nodes if positions.get(name, EMPTY_DISK) == EMPTY_DISK]:
+        result = await survey.fetch_positions(state, nodes)
+        if names := [name for name in nodes if result.positions.get(name, EMPTY_DISK) == EMPTY_DISK]:
             return f"{' and '.join(names)} reported no WAL position"
-        changes = {"failover": {"member": max(positions, key=positions.__getitem__)}}
+        if (successor := result.find_most_advanced()) in result.stopped_names:
+            return f"{successor} has the longest WAL, and has not finished starting"
+        changes = {"failover": {"member": successor}, "positions": None}
     await state.compare_and_set(client, changes)
     return "no database node has taken the lease"

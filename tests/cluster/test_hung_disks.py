@@ -1,0 +1,85 @@
+"""Writes resume if any one machine's disk hangs or fails. A slow disk causes no failover."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from cuesta.cluster.tasks import wait_until
+from tests.support.cluster import RowWriter
+
+pytestmark = [
+    pytest.mark.asyncio(loop_scope="module"),
+    pytest.mark.skipif(
+        not shutil.which("strace") or os.geteuid() != 0, reason="disk faults require strace and root"
+    ),
+]
+
+HANG = "delay_enter=1000s"
+OBSERVATION_TIME_S = 25  # This is twice the time after which a hung primary is replaced.
+
+
+def is_untraced(pid):
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except OSError:
+        return False
+    return "TracerPid:\t0\n" in status and "(zombie)" not in status
+
+
+@contextlib.asynccontextmanager
+async def inject_disk_fault(store, index, fault):
+    """Apply strace's `fault` to every flush of PostgreSQL, Patroni and etcd on machine `index`."""
+    services = store.database.list_services(index)
+    pids = [process.pid for service in services for process in service.list_processes()]
+    options = ["--follow-forks", f"--output={os.devnull}", f"--inject=fsync,fdatasync:{fault}"]
+    tracer = await asyncio.create_subprocess_exec(
+        "strace", *options, *(f"--attach={pid}" for pid in pids), stderr=subprocess.DEVNULL
+    )
+
+    async def is_attached():
+        return not any(map(is_untraced, pids))
+
+    try:
+        await wait_until("strace is attached", is_attached)
+        yield
+    finally:
+        tracer.kill()
+        await tracer.wait()
+
+
+@pytest.mark.parametrize("fault", [HANG, "error=EIO"])
+async def test_primary_with_a_failed_disk_is_replaced_and_rejoins(store, fault):
+    index = await store.database.find_primary()
+    async with RowWriter(store.database) as writer:
+        async with inject_disk_fault(store, index, fault):
+            await writer.wait_for_commits()
+            assert await store.database.find_primary() != index
+        await store.database.wait_until_healthy()
+        await writer.wait_for_commits()
+        assert not await writer.find_lost_rows()
+
+
+@pytest.mark.parametrize("offset", [1, 2])
+async def test_commits_continue_without_a_standby_whose_disk_hangs(store, offset):
+    primary_index = await store.database.find_primary()
+    async with RowWriter(store.database) as writer:
+        async with inject_disk_fault(store, (primary_index + offset) % 3, HANG):
+            await writer.wait_for_commits()
+        await store.database.wait_until_healthy()
+        await writer.wait_for_commits()
+        assert not await writer.find_lost_rows()
+
+
+async def test_primary_with_a_slow_disk_is_kept(store):
+    index = await store.database.find_primary()
+    async with RowWriter(store.database) as writer:
+        async with inject_disk_fault(store, index, "delay_enter=4s"):
+            await asyncio.sleep(OBSERVATION_TIME_S)
+            assert await store.database.find_primary() == index
+        await writer.wait_for_commits()
+        assert not await writer.find_lost_rows()

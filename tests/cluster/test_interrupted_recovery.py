@@ -1,0 +1,141 @@
+"""A database node that is killed in any phase of its own recovery rejoins, and delays no election."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import time
+
+import psutil
+import pytest
+
+from cuesta.cluster.tasks import READINESS_TIMEOUT_S, run_concurrently, wait_until
+from cuesta.deploy.probes import query_condition, query_value
+from tests.support.cluster import RowWriter, connect_database, find_roles, restore_disk_image, take_disk_image
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+BALLAST_ROW_COUNT = 30_000  # The table then has 35 MB, so that a copy or rewind can be interrupted.
+CREATE_BALLAST = f"""
+    DROP TABLE IF EXISTS ballast;
+    CREATE TABLE ballast AS SELECT repeat('x', 1000) AS text FROM generate_series(1, {BALLAST_ROW_COUNT})
+"""
+
+
+async def execute_statements(node, *statements):
+    async with connect_database(node.superuser_url) as connection:
+        for statement in statements:
+            await connection.execute(statement)
+
+
+async def kill_after_unreplicated_commit(primary, statement):
+    async with connect_database(primary.superuser_url) as connection:
+        for wal_sender in await connection.fetch("SELECT pid FROM pg_stat_replication"):
+            os.kill(wal_sender["pid"], signal.SIGSTOP)
+        await connection.execute(f"SET synchronous_commit = local; {statement}")
+        await primary.kill()
+
+
+async def start_and_kill_during(node, program, written_bytes):
+    """Kill `node` once a process of `program` has written `written_bytes`."""
+
+    def pause_node():
+        deadline = time.monotonic() + READINESS_TIMEOUT_S
+        while time.monotonic() < deadline:
+            for process in node.list_processes():
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    while process.exe().endswith(f"/{program}") and process.is_running():
+                        if process.io_counters().write_chars >= written_bytes:
+                            process.suspend()
+                            return
+        pytest.fail(f"{program} did not write {written_bytes} bytes")
+
+    start = asyncio.create_task(node.start())
+    await asyncio.to_thread(pause_node)
+    start.cancel()
+    await asyncio.wait([start])
+    await node.kill()
+
+
+async def assert_ballast_is_whole(store, node):
+    await store.database.wait_until_healthy()
+    count_query = "SELECT count(*) FROM ballast WHERE text LIKE 'x%'"
+    row_count = await wait_until("the table is read", lambda: query_value(node.superuser_url, count_query))
+    assert row_count == BALLAST_ROW_COUNT
+
+
+@pytest.mark.parametrize("written_bytes", [10_000, 30_000_000])
+async def test_interrupted_copy_is_repeated(store, written_bytes):
+    primary, standby, _ = (store.database.nodes[index] for index in await find_roles(store.database))
+    await execute_statements(primary, CREATE_BALLAST)
+    async with RowWriter(store.database) as writer:
+        await standby.wipe()
+        await start_and_kill_during(standby, "pg_basebackup", written_bytes)
+        await standby.start()
+        await assert_ballast_is_whole(store, standby)
+        assert not await writer.find_lost_rows()
+
+
+async def test_partial_copy_that_an_earlier_release_left_is_replaced(store):
+    primary, standby, _ = (store.database.nodes[index] for index in await find_roles(store.database))
+    await execute_statements(primary, CREATE_BALLAST)
+    await standby.kill()
+    (standby.directory / "data/global/pg_control").unlink()
+    await standby.start()
+    await assert_ballast_is_whole(store, standby)
+
+
+@pytest.mark.parametrize("written_bytes", [1_000_000, 30_000_000])
+async def test_interrupted_rewind_leaves_no_mixed_data(store, written_bytes):
+    node = store.database.nodes[await store.database.find_primary()]
+    await execute_statements(node, CREATE_BALLAST)
+    async with RowWriter(store.database) as writer:
+        await kill_after_unreplicated_commit(node, "UPDATE ballast SET text = repeat('y', 1000)")
+        await start_and_kill_during(node, "pg_rewind", written_bytes)
+        await node.start()
+        await assert_ballast_is_whole(store, node)
+        assert not await writer.find_lost_rows()
+
+
+@pytest.mark.parametrize("disk", ["current", "old"])
+async def test_power_loss_before_a_former_primary_is_rewound(store, tmp_path, disk):
+    database = store.database
+    former, successor, lagging = (database.nodes[index] for index in await find_roles(database))
+    async with RowWriter(database) as writer:
+        await take_disk_image(successor, tmp_path / "image")
+        await lagging.kill()
+        await writer.wait_for_commits()
+        await kill_after_unreplicated_commit(former, f"{CREATE_BALLAST}; CHECKPOINT")
+        await wait_until(
+            "the successor is promoted",
+            lambda: query_condition(successor.superuser_url, "SELECT NOT pg_is_in_recovery()"),
+        )
+        await successor.kill()
+        # A standby fetches this file when it connects, before Patroni finds that it has diverged.
+        history_path = max(successor.directory.glob("data/pg_wal/*.history"))
+        (former.directory / "data/pg_wal" / history_path.name).write_bytes(history_path.read_bytes())
+        if disk == "old":
+            await restore_disk_image(successor, tmp_path / "image")
+
+        await run_concurrently(node.start() for node in database.nodes)
+        await writer.wait_for_commits()
+        await database.wait_until_healthy()
+        assert not await writer.find_lost_rows()
+
+
+async def test_power_loss_before_a_standby_is_consistent(store):
+    """Like a node that was just rewound, it cannot finish starting without WAL from a primary."""
+    database = store.database
+    primary, standby, lagging = (database.nodes[index] for index in await find_roles(database))
+    async with RowWriter(database) as writer:
+        await lagging.kill()
+        await execute_statements(primary, "SELECT pg_switch_wal()", "CREATE VIEW latest AS SELECT true")
+        segment = await query_value(primary.superuser_url, "SELECT pg_walfile_name(pg_current_wal_lsn())")
+        await wait_until("it is replayed", lambda: query_condition(standby.superuser_url, "TABLE latest"))
+        await standby.stop()
+        await primary.kill()
+        (standby.directory / "data/pg_wal" / segment).unlink()
+
+        await run_concurrently(node.start() for node in database.nodes)
+        await writer.wait_for_commits()
+        assert not await writer.find_lost_rows()
