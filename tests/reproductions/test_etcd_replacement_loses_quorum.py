@@ -22,7 +22,7 @@ from tests.reproductions.support.processes import signal_processes
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
 from tests.reproductions.support.times import wait_until
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -48,7 +48,6 @@ def find_violations(cluster):
         yield f"the cluster did not start within 90 s: {reasons}"
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_etcd_replacement_loses_quorum():
     with create_cluster(database_node_count=3) as cluster:
         assert_no_violations(find_violations(cluster))

@@ -24,7 +24,7 @@ from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import send_request
 from tests.reproductions.support.shapes import build_paddock
 from tests.reproductions.support.times import wait_until
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def count_standbys(cluster):
@@ -45,12 +45,13 @@ def find_violations(cluster):
     signal_processes(cluster.list_service_pids(name), signal.SIGKILL)
     time.sleep(0.3)
     shutil.rmtree(data_directory)
-    assert wait_until(lambda: (data_directory / "backup_label").exists(), 60, 0.002), "the copy did not start"
+    label_paths = wait_until(lambda: list(data_directory.parent.glob("*/backup_label")), 60, 0.002)
+    assert label_paths, "the copy did not start"
     if IS_CONTROL:
         assert wait_until(lambda: (data_directory / "postmaster.pid").exists(), 60), "the copy did not finish"
     signal_processes(cluster.list_service_pids(name), signal.SIGKILL)
     time.sleep(0.3)
-    assert IS_CONTROL or not (data_directory / "global" / "pg_control").exists(), (
+    assert IS_CONTROL or not (label_paths[0].parent / "global" / "pg_control").exists(), (
         "the copy finished before SIGKILL"
     )
     time.sleep(10)  # The metric is measured every 5 s.
@@ -68,7 +69,6 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_interrupted_standby_copy():
     with create_cluster(database_node_count=3) as cluster:
         assert_no_violations(find_violations(cluster))

@@ -22,7 +22,7 @@ from tests.reproductions.support.clusters import create_cluster
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
 from tests.reproductions.support.times import wait_until
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 FAULT, TIMEOUT_S = "delay_enter=1000s", 120
 SYSTEM_CALLS = "fsync,fdatasync"
@@ -73,7 +73,6 @@ def find_violations(cluster):
         tracer.wait()
 
 
-@mark_open_bug()
 def test_primary_disk_hangs():
     with create_cluster(database_node_count=3) as cluster:
         assert_no_violations(find_violations(cluster))
