@@ -17,7 +17,7 @@ from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import select_fields
 from tests.reproductions.support.shapes import build_paddock, get_center
 from tests.reproductions.support.times import wait_until
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -45,7 +45,6 @@ def find_violations(cluster):
         yield f"8 escaped reports got 204 and raised no event; collar={collar} herd={herd}"
 
 
-@mark_open_bug()
 def test_far_pending_move_discards_escape():
     with start_cluster() as cluster:
         assert_no_violations(find_violations(cluster))

@@ -27,7 +27,7 @@ from tests.reproductions.support.clusters import start_cluster
 from tests.reproductions.support.ranches import Animal, Ranch
 from tests.reproductions.support.responses import send_request
 from tests.reproductions.support.times import format_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 TX_INFO = {"frequency": 868100000, "modulation": {"lora": {"bandwidth": 125000, "spreadingFactor": 7}}}
 call_counts = Counter()
@@ -107,7 +107,6 @@ def find_violations(cluster):
         yield f"{outcomes.total() - outcomes[204]} of {outcomes.total()} webhooks of another ranch failed"
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_frame_counter_jump_blocks_node():
     with start_cluster(mock_class=FrameLogMock) as cluster:
         assert_no_violations(find_violations(cluster))

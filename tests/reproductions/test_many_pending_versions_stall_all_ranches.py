@@ -23,7 +23,7 @@ from collections import Counter
 from tests.reproductions.support.clusters import start_cluster
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 COLLAR_COUNT, BATCH_SIZE, DURATION_S = 10_000, 1000, 40
 MAX_FAILURE_COUNT = 3  # This allows for a busy machine.
@@ -96,7 +96,6 @@ def find_violations(cluster):
         yield f"{failure_count} of {outcomes.total()} requests of the other ranches failed"
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_many_pending_versions_stall_all_ranches():
     with start_cluster(node_count=2) as cluster:
         assert_no_violations(find_violations(cluster))

@@ -10,7 +10,7 @@ CONTROL=1: the animal does not escape.
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import select_fields
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -33,6 +33,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_not_entered_stays_escaped(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -17,7 +17,7 @@ from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import select_fields
 from tests.reproductions.support.shapes import build_paddock
 from tests.reproductions.support.times import format_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -46,6 +46,5 @@ def find_violations(cluster):
         yield f"expected 1 animal_outside event, got {event_count}"
 
 
-@mark_open_bug()
 def test_respelled_ear_tag_ends_escape(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -10,6 +10,7 @@ from msgspec import structs
 from cuesta.lorawan.events import Reception, Uplink
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
+from cuesta.protocol.fence import Fence
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.report import (
     NO_RECEIPT,
@@ -29,11 +30,13 @@ from cuesta.reconciler.settings import DeliverySettings
 from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.collars.escapes import poll_escaped_collars
 from cuesta.storage.collars.incidents import fetch_incidents
+from cuesta.storage.collars.periods import update_periods
 from cuesta.storage.collars.registration import retire_collar
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from cuesta.storage.maintenance.retention import prune_history
 from cuesta.storage.maintenance.schema import NUMBERED_MIGRATION_IDS, apply_migrations
 from cuesta.storage.maintenance.upgrade import migrate
+from cuesta.storage.ranches.transactions import write_ranch
 from tests.support.fences import CENTER, create_paddock
 from tests.support.storage import COW_1, FLEET_KEY, RanchDriver
 
@@ -430,6 +433,68 @@ async def test_a_late_escape_from_the_previous_fence_lasts(collar):
     await collar.confirm_fence()
     await collar.send_reports("not_entered")
     await collar.deliver_uplink(late_uplink)
+    assert await collar.get_escape_state() == ("escaped", 1)
+
+
+@pytest.mark.parametrize("order", [(0, 1, 2), (1, 0, 2), (0, 2, 1), (1, 2, 0)])
+async def test_an_escape_from_the_next_fence_has_its_own_event(collar, order):
+    uplinks = [collar.build_uplink("escaped")]
+    await collar.confirm_fence()
+    uplinks += collar.build_uplink("not_entered"), collar.build_uplink("escaped")
+    for index in order:
+        await collar.deliver_uplink(uplinks[index])
+    for name in ["not_entered", "escaped"] * 4:  # An invalid fix starts no further escape.
+        await collar.send_reports(name, after_s=1500)
+    assert await collar.get_escape_state() == ("escaped", 2)
+
+
+@pytest.mark.parametrize(("name", "version"), [("not_entered", None), ("no_fence", 0)])
+async def test_an_escaped_animal_whose_collar_enforces_nothing_is_unfenced_too(collar, name, version):
+    await collar.send_reports("escaped")
+    await collar.confirm_fence()
+    await collar.send_reports(name, count=5, version=version, after_s=1500)
+    assert await collar.get_escape_state() == ("escaped", 1)
+    assert [each.kind for each in await collar.list_incidents()] == ["escaped", "unfenced"]
+    await collar.confirm_fence()
+    await collar.send_reports("escaped")
+    assert await collar.get_escape_state() == ("escaped", 2)
+
+
+@pytest.mark.parametrize("session_id", ["first", "rejoined"])
+async def test_a_report_of_the_next_fence_proves_an_earlier_return(collar, session_id):
+    await collar.send_reports("escaped")
+    collar.session_id = session_id
+    collar.frame_counter += 10
+    await collar.send_reports()
+    await collar.confirm_fence()
+    await collar.send_reports("not_entered")
+    assert await collar.get_escape_state() == ("not_entered", 1)
+
+
+async def test_a_report_of_the_next_fence_does_not_prove_a_replay(collar):
+    old_uplinks = await collar.send_reports(count=4)
+    await collar.send_reports("escaped", count=17)
+    await collar.replay_uplinks(old_uplinks)
+    await collar.confirm_fence()
+    await collar.send_reports("not_entered")
+    assert await collar.get_escape_state() == ("escaped", 1)
+
+
+async def test_a_far_pending_fence_makes_no_fix_implausible(collar):
+    ring = tuple((x + 1_000_000, y) for x, y in create_paddock(1).rings[0])
+    await collar.ranch.save([COW_1], Fence((ring,)))
+    await collar.start_node()
+    await collar.send_reports("escaped")
+    assert await collar.get_escape_state() == ("escaped", 1)
+
+
+async def test_another_spelling_of_an_ear_tag_ends_no_escape(collar):
+    for animal_id in ("es 101", "ES101"):
+        async with write_ranch(collar.ranch.database, collar.ranch.id, collar.ranch.now) as ranch:
+            query = "UPDATE collars SET animal_id = $2 WHERE dev_eui = $1"
+            await ranch.connection.execute(query, COW_1, animal_id)
+            await update_periods(ranch, [COW_1])
+        await collar.send_reports("escaped")
     assert await collar.get_escape_state() == ("escaped", 1)
 
 

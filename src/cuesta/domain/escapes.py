@@ -1,7 +1,8 @@
 """Derives a collar's escapes from its log: the stored containment reports, in the order of their times.
 
 An escape is a run of escaped reports that no return interrupts. The last escape ends only once every escaped
-report has a proven successor, so a wrong position in the log cannot hide an escape.
+report has a proven successor, so a wrong position in the log cannot hide an escape. A report of a fence
+that is not enforced ends no escape, because the animal is still out. It shows that the next one is new.
 docs/reference/time.md states the rules.
 """
 
@@ -141,7 +142,7 @@ class ContainmentLog:
                 each for each in possibly_newest if not _is_proven_later(each, report, live_since)
             ]
             if not report.is_escaped and (
-                possibly_newest or (current and self._precedes_end(report, current))
+                possibly_newest or (current and not self._can_end(report, current, possible_returns))
             ):
                 possible_returns.append(report)
                 continue
@@ -154,7 +155,8 @@ class ContainmentLog:
                     ]
                 returns = (each for each in possible_returns if _is_probable_return(last, each, report))
                 current.end = next(returns, None if report.is_escaped else report)
-                current.is_uncertain |= bool(possible_returns) and current.end is not possible_returns[0]
+                first_inside = next((each for each in possible_returns if each.is_inside), current.end)
+                current.is_uncertain |= current.end is not first_inside
                 may_have_returned = any(_may_separate(last, each, report) for each in possible_returns)
                 if current.end or may_have_returned or not self._is_member(report, current):
                     current.ended_at = (current.end or report).reported_at
@@ -171,12 +173,13 @@ class ContainmentLog:
             escape.is_uncertain |= self._is_uncertain(escape)
         return escapes
 
-    def _precedes_end(self, report: ContainmentReport, escape: Escape) -> bool:
-        """Return whether `escape` is settled, and its stored end is after `report`."""
-        digest = escape.last.digest
-        return digest in self._settled_digests and report.reported_at < (
-            self._escapes_by_digest[digest].ended_at or math.inf
-        )
+    def _can_end(self, report: ContainmentReport, escape: Escape, earlier: list[ContainmentReport]) -> bool:
+        """Return whether `escape` ends at its proven successor `report`, or at an `earlier` one."""
+        last = escape.last
+        if last.digest in self._settled_digests:
+            ended_at = self._escapes_by_digest[last.digest].ended_at or math.inf
+            return report.is_inside and report.reported_at >= ended_at
+        return report.is_inside or any(_is_probable_return(last, each, report) for each in earlier)
 
     def _is_uncertain(self, escape: Escape) -> bool:
         if end := escape.end:
@@ -263,12 +266,18 @@ def _is_proven_later(escaped: ContainmentReport, report: ContainmentReport, live
 
 
 def _is_probable_return(last: ContainmentReport, inside: ContainmentReport, after: ContainmentReport) -> bool:
+    if not inside.is_inside:
+        return False
+    if _is_ambiguous(inside):  # No further inside report can replace it if the next fence is not enforced.
+        return not (after.is_inside or after.is_escaped) and _fits_between(last, inside, after)
     is_ordered = not inside.is_time_estimated and _is_ordered(last, inside, after)
-    return not _is_ambiguous(inside) and (is_ordered or _fits_between(last, inside, after))
+    return is_ordered or _fits_between(last, inside, after)
 
 
 def _may_separate(last: ContainmentReport, inside: ContainmentReport, after: ContainmentReport) -> bool:
     """Return False if `inside` is taken for a replay, because the escape's own counters continue."""
+    if not inside.is_inside:  # A collar enforces a new fence only once its animal has entered that.
+        return last.version < (inside.version or after.version) <= after.version
     if last.session == after.session != inside.session:
         return False
     if _fits_between(last, inside, after):

@@ -110,7 +110,7 @@ class Arrival(IntEnum):
 
 
 class ContainmentReport(Struct, frozen=True, gc=False, array_like=True):
-    """A report of an escape, or an *inside report*: one of a contained animal or of a removed fence.
+    """A report in a collar's log of escapes.
 
     It is stored as JSON, so add fields only at the end.
     """
@@ -133,6 +133,12 @@ class ContainmentReport(Struct, frozen=True, gc=False, array_like=True):
     @property
     def is_escaped(self) -> bool:
         return self.containment is Containment.ESCAPED
+
+    @property
+    def is_inside(self) -> bool:
+        """Return whether the animal is contained, or a farmer has removed its fence."""
+        is_removed = self.containment is Containment.NO_FENCE and self.version > 0
+        return is_removed or self.containment is Containment.CONTAINED
 
 
 class Contact(Struct, frozen=True, gc=False):

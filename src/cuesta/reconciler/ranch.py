@@ -258,7 +258,8 @@ class RanchReconciler:
             storage_loss = detect_storage_loss(collar, is_ignoring, transfer, report, received_at)
         if self.escapes_read_at < self.owned_since + _OWNER_OVERLAP_S:
             for possible_return in set(collar.order.possible_returns).difference(previous_returns):
-                collar.observation.add_unsaved_report(possible_return)
+                if possible_return.is_inside:
+                    collar.observation.add_unsaved_report(possible_return)
         contact = None
         if collar.observation.unsaved_reports:
             contact = self._build_contact(collar)

@@ -26,6 +26,7 @@ class Observation(Struct, gc=False):
     first_frame_counter: int = 0
     delay_s: float = 0.0  # This is the time from the latest report's timestamp to the arrival of its webhook.
     unsaved_reports: tuple[ContainmentReport, ...] = ()
+    unenforced_version: int = 0  # This version's first `NOT_ENTERED` report has become a possible return.
     # The frame counters cannot end the escape in progress, so an inside report gets a challenge.
     needs_challenge: bool = False
     discarded_position: Point | None = None  # This is the latest fix, if it was discarded.
@@ -68,7 +69,7 @@ class Observation(Struct, gc=False):
         if all(each.digest != report.digest for each in self.unsaved_reports):
             reports = [*self.unsaved_reports, report]
             # In a long database outage, only the first and the last report of a run are kept.
-            is_in_run = len({each.is_escaped for each in reports[-3:]}) == 1
+            is_in_run = len({each.containment for each in reports[-3:]}) == 1
             if len(reports) > _MAX_UNSAVED_REPORT_COUNT and is_in_run:
                 del reports[-2]
             self.unsaved_reports = tuple(reports)

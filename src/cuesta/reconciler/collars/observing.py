@@ -1,6 +1,6 @@
 """Decides what a report may change in a collar's observation, and whether its log needs the report.
 
-Uplink order selects only what is shown. The log gets every escaped report, and every inside report that can
+Uplink order selects only what is shown. The log gets every escaped report, and every other report that can
 end an escape. `cuesta.domain.escapes` derives the escapes from it. docs/reference/time.md states the rules.
 """
 
@@ -39,7 +39,7 @@ def observe_latest_report(collar: CollarState, uplink: Uplink, report: Report, n
     observation.delay_s = delay_s
 
     position = _resolve_position(collar, report)
-    is_plausible = position is None or _is_plausible(collar, position)
+    is_plausible = position is None or _is_plausible(collar, position, active)
     arrival = Arrival.HIGHEST
     if order.may_be_replay:
         arrival = Arrival.LATEST
@@ -61,7 +61,7 @@ def observe_latest_report(collar: CollarState, uplink: Uplink, report: Report, n
 def observe_earlier_report(collar: CollarState, uplink: Uplink, report: Report, now: float) -> None:
     """Log a report that `collar.order` has not accepted. It is old only if there is evidence for that."""
     position = _resolve_position(collar, report)
-    if not report.active or (position and not _is_plausible(collar, position)):
+    if not report.active or (position and not _is_plausible(collar, position, report.active)):
         return
     order, timestamp = collar.order, uplink.received_at
     session = crc32(uplink.session_id.encode())
@@ -97,9 +97,10 @@ def _log_report(
     now: float,
 ) -> None:
     """Make the report durable if an escape can depend on it, and else keep it as a possible return."""
-    if not active.receipt.version or active.containment is Containment.NOT_ENTERED:
-        return
     order, observation = collar.order, collar.observation
+    is_escaping = collar.record.is_escaped or observation.unsaved_reports
+    if not (active.receipt.version or (is_escaping and active.containment is Containment.NO_FENCE)):
+        return
     session = crc32(uplink.session_id.encode())
     timestamp = uplink.received_at + (order.clock_offset_s if arrival in (Arrival.OLD, Arrival.LATE) else 0)
     has_other_time = abs(reported_at - timestamp) > MAX_WEBHOOK_LATENCY_S
@@ -122,10 +123,14 @@ def _log_report(
     if report.is_escaped:
         order.escaped_at = max(order.escaped_at, now)
         order.next_return_at = 0
-    if report.is_escaped or is_near_escape or collar.record.is_escaped or observation.unsaved_reports:
+    if report.is_escaped or is_near_escape or is_escaping:
         observation.add_unsaved_report(report)
         return
-    if arrival in (Arrival.HIGHEST, Arrival.LATEST):
+    if not report.is_inside:  # Only the first report of a version can separate two escapes.
+        if report.version == observation.unenforced_version:
+            return
+        observation.unenforced_version = report.version
+    elif arrival in (Arrival.HIGHEST, Arrival.LATEST):
         order.next_return_at = int(now + MAX_WEBHOOK_DELAY_S)
     reports = {each.digest: each for each in (report, *order.possible_returns)}.values()
     recent_reports = [each for each in reports if each.reported_at > now - MAX_WEBHOOK_DELAY_S]
@@ -144,18 +149,29 @@ def _may_precede_lost_return(collar: CollarState, uplink: Uplink, reported_at: f
     return is_displaced or precedes_takeover or reported_at < now - MAX_WEBHOOK_DELAY_S
 
 
-def _is_plausible(collar: CollarState, position: Point) -> bool:
-    """Return whether `position` is near the previous one or near the collar's fence.
+def _is_plausible(collar: CollarState, position: Point, active: ActiveSection | None) -> bool:
+    """Return whether `position` is near the previous one or near one of the collar's fences.
 
-    Without a fence, the previous position can be the wrong one, so two fixes that agree replace it.
+    Unless the collar enforces a known fence, all of those can be far away, so two fixes that agree suffice.
     """
     if math.hypot(*position) < _NULL_FIX_RADIUS:
         return False
-    previous = collar.observation.position
+    previous, discarded = collar.observation.position, collar.observation.discarded_position
     if previous and math.dist(position, previous) < _MAX_FIX_DISTANCE:
         return True
-    reference = _find_fence_corner(collar) or (previous and collar.observation.discarded_position) or previous
-    return reference is None or math.hypot(*subtract_points(position, reference)) < _MAX_FIX_DISTANCE
+    record = collar.record
+    fences = record.confirmed_fence, *(each.fence for each in record.assignments + record.superseded)
+    references = [fence.rings[0][0] for fence in fences if fence and fence.rings]
+    if not (previous or references):
+        return True
+    active = active or collar.active
+    is_enforcing = (
+        active
+        and active.containment in (Containment.CONTAINED, Containment.ESCAPED)
+        and collar.find_fence(active.receipt.version)
+    )
+    references += filter(None, (previous, None if is_enforcing else discarded))
+    return any(math.hypot(*subtract_points(position, each)) < _MAX_FIX_DISTANCE for each in references)
 
 
 def _accept_after_reset(collar: CollarState, report: Report, now: float) -> bool:
@@ -178,12 +194,3 @@ def _resolve_position(collar: CollarState, report: Report) -> Point | None:
         return telemetry.position if telemetry else None
     fence = collar.find_fence(report.active.receipt.version) if report.active else None
     return add_points(fence.rings[0][0], telemetry.offset) if fence and fence.rings else None
-
-
-def _find_fence_corner(collar: CollarState) -> Point | None:
-    """Return a corner of the collar's next fence or, if there is none, of its confirmed one."""
-    for assignment in collar.record.assignments:
-        if assignment.fence.rings:
-            return assignment.fence.rings[0][0]
-    fence = collar.record.confirmed_fence
-    return fence.rings[0][0] if fence and fence.rings else None

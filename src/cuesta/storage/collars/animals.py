@@ -15,6 +15,7 @@ from cuesta.storage.collars.collar_states import (
     IS_FENCE_DUE,
     IS_REPORT_CURRENT,
     IS_UNENFORCED,
+    REPORTED_CONTAINMENT,
 )
 from cuesta.storage.collars.groups import AnimalGroup
 from cuesta.storage.connection.database import Connection
@@ -26,7 +27,7 @@ from cuesta.storage.ranches.transactions import RanchSnapshot
 _IS_UNCHECKED = "unfenced_since > coalesce(checked_unfenced_since, 0)"
 # This is true for a row of `contacts` that `find_unfenced_events` must see again, because its fix was
 # invalid.
-AWAITS_UNFENCED_CHECK = f"(containment = {Containment.NOT_ENTERED} AND {_IS_UNCHECKED})"
+AWAITS_UNFENCED_CHECK = f"({REPORTED_CONTAINMENT} = {Containment.NOT_ENTERED} AND {_IS_UNCHECKED})"
 
 # A collar without a fence counts only if it has lost one: a farmer knows of a removal, and of a new collar.
 # The move of a version that has been superseded is the one that preceded its successor.
@@ -35,7 +36,7 @@ _CLAIM_UNFENCED_PERIODS = f"""
         UPDATE contacts SET checked_unfenced_since = unfenced_since FROM collars c
         WHERE contacts.dev_eui = ANY ($1) AND c.dev_eui = contacts.dev_eui
             AND {_IS_UNCHECKED} AND {IS_REPORT_CURRENT} AND {IS_UNENFORCED}
-            AND (containment = {Containment.NOT_ENTERED} OR reported_version < confirmed_version)
+            AND ({REPORTED_CONTAINMENT} = {Containment.NOT_ENTERED} OR reported_version < confirmed_version)
         RETURNING c.dev_eui, ranch_id, cohort_id, seen_at, longitude, latitude, reported_version, CASE
             WHEN containment = {Containment.NO_FENCE} THEN 'storage_lost'
             WHEN {HAS_FIX_WHILE_UNFENCED} THEN 'not_entered'

@@ -65,12 +65,16 @@ RELEASE_VERSION = """CASE WHEN retired_at IS NOT NULL AND desired_version > conf
 
 # Contacts are saved later than receipts, so the last one can still refer to the previous fence.
 IS_REPORT_CURRENT = "(reported_version >= confirmed_version OR reported_at > confirmed_at)"
+# An escape outlasts its fence, so an escaped animal can be unfenced too.
+REPORTED_CONTAINMENT = (
+    f"coalesce(CASE containment WHEN {Containment.ESCAPED} THEN reported_containment END, containment)"
+)
 HAS_FIX_WHILE_UNFENCED = "position_at >= coalesce(unfenced_since, seen_at)"
 IS_UNENFORCED = f"""(CASE
     WHEN reported_version IS NULL THEN confirmed_version = 0
-    WHEN containment = {Containment.NOT_ENTERED}
+    WHEN {REPORTED_CONTAINMENT} = {Containment.NOT_ENTERED}
         THEN {HAS_FIX_WHILE_UNFENCED} OR seen_at >= unfenced_since + {NO_FIX_TIMEOUT_S}
-    ELSE containment = {Containment.NO_FENCE}
+    ELSE {REPORTED_CONTAINMENT} = {Containment.NO_FENCE}
 END IS TRUE)"""
 # This selects the fields of `AnimalFacts` from the same tables as the collar's facts.
 ANIMAL_FACTS = f"""ROW(

@@ -43,13 +43,13 @@ _UPSERT_CONTACTS = f"""
     ), written AS (
         INSERT INTO contacts AS stored (
             {_COPIED_COLUMNS}, longitude, latitude, uplink_order, containment, straggling_at, settled_version,
-            uplink_fingerprint, capabilities
+            reported_containment, uplink_fingerprint, capabilities
         )
         SELECT {_COPIED_COLUMNS}, position[1], position[2], decode(uplink_order, 'base64'),
             nullif(containment, {Containment.ESCAPED}),
             CASE WHEN handover = {HandoverState.STRAGGLING} THEN seen_at END,
             CASE WHEN handover = {HandoverState.NONE} THEN reported_version END,
-            decode(uplink_fingerprint, 'base64'), nullif(capabilities, 0)
+            containment, decode(uplink_fingerprint, 'base64'), nullif(capabilities, 0)
         FROM batch WHERE NOT {_HAS_LEFT_RANCH}
         ON CONFLICT (dev_eui) DO UPDATE SET
             seen_at = excluded.seen_at,
@@ -58,6 +58,10 @@ _UPSERT_CONTACTS = f"""
                 WHEN stored.containment = {Containment.ESCAPED} THEN stored.containment
                 WHEN excluded.reported_version <> stored.reported_version THEN excluded.containment
                 ELSE coalesce(excluded.containment, stored.containment)
+            END,
+            reported_containment = CASE
+                WHEN excluded.reported_version <> stored.reported_version THEN excluded.reported_containment
+                ELSE coalesce(excluded.reported_containment, stored.reported_containment)
             END,
             reported_at = CASE
                 WHEN excluded.reported_version <> stored.reported_version THEN excluded.reported_at

@@ -57,7 +57,9 @@ _UPSERT_ESCAPES = """
 _UPDATE_CONTACTS = f"""
     UPDATE contacts c SET
         containment = CASE
-            WHEN r.containment = {Containment.ESCAPED} OR version = reported_version THEN r.containment
+            WHEN r.containment = {Containment.ESCAPED} THEN r.containment
+            WHEN reported_containment <> {Containment.ESCAPED} THEN reported_containment
+            WHEN version = reported_version THEN r.containment
         END,
         (longitude, latitude, position_at) = (
             SELECT * FROM (

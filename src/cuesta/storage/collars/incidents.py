@@ -6,12 +6,13 @@ from typing import Literal, NamedTuple
 from cuesta.domain.history import Period
 from cuesta.domain.status import SILENCE_S
 from cuesta.protocol.report import Containment
+from cuesta.storage.collars.collar_states import REPORTED_CONTAINMENT
 from cuesta.storage.collars.escapes import record_lost_returns
 from cuesta.storage.connection.database import Connection
 
 IncidentKind = Literal["escaped", "unfenced", "silent", "unrecorded", "unknown_fence"]
 
-_IS_UNFENCED = f"containment IN ({Containment.NO_FENCE}, {Containment.NOT_ENTERED})"
+_IS_UNFENCED = f"{REPORTED_CONTAINMENT} IN ({Containment.NO_FENCE}, {Containment.NOT_ENTERED})"
 # This is true for a row of `contacts` whose unfenced period has started or ended.
 HAS_UNFENCED_CHANGE = f"({_IS_UNFENCED}) = (unfenced_since IS NULL)"
 _NO_DETAILS = "NULL, NULL, NULL, NULL, false"  # These are the fields of `Incident` from `version` on.

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection
 
+from cuesta.domain.ear_tags import normalize_ear_tag
 from cuesta.storage.collars.contacts import forget_animals
 from cuesta.storage.ranches.transactions import LockedRanch
 
@@ -46,7 +47,23 @@ _START_PERIODS = """
 
 async def update_periods(ranch: LockedRanch, dev_euis: Collection[str]) -> None:
     """Make the periods of `dev_euis` agree with their rows. Call this before raising the version counter."""
+    await _copy_respelled_ear_tags(ranch, dev_euis)
     await ranch.connection.execute(_END_PERIODS, ranch.ranch_id, dev_euis, ranch.plan_time)
     rows = await ranch.connection.fetch(_START_PERIODS, ranch.ranch_id, dev_euis, ranch.plan_time)
     if reused_dev_euis := [row["dev_eui"] for row in rows if row["is_reused"]]:
         await forget_animals(ranch.connection, reused_dev_euis, ranch.plan_time)
+
+
+async def _copy_respelled_ear_tags(ranch: LockedRanch, dev_euis: Collection[str]) -> None:
+    """Another spelling of an ear tag names the same animal, so its period continues."""
+    rows = await ranch.connection.fetch(
+        """
+        SELECT dev_eui, index, c.animal_id, p.animal_id FROM collars c, LATERAL (
+            SELECT index, animal_id FROM periods WHERE dev_eui = c.dev_eui AND ended_at = 'Infinity' OFFSET 0
+        ) AS p WHERE dev_eui = ANY ($1) AND c.animal_id <> p.animal_id
+        """,
+        dev_euis,
+    )
+    if respelled := [row[:3] for row in rows if normalize_ear_tag(row[2]) == normalize_ear_tag(row[3])]:
+        query = "UPDATE periods SET animal_id = $3 WHERE dev_eui = $1 AND index = $2"
+        await ranch.connection.executemany(query, respelled)
