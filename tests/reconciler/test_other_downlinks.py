@@ -170,3 +170,13 @@ def test_a_jump_of_the_frame_counter_covers_at_most_an_hour_of_uplinks(driver):
     assert len(read.uplink_counters) <= 3600
     driver.downlinks.charge_frames(read, FrameLog(), driver.now)
     assert driver.count_charged_frames() == 2
+
+
+def test_a_device_that_the_key_cannot_read_leaves_airtime_for_fragments():
+    driver = Driver(Assignment(1, create_paddock(1)))
+    sensor = driver.add_collar()
+    for _ in range(14):
+        driver.downlinks.record_uplink(driver.build_uplink(sensor, spreading_factor=12), driver.now)
+        driver.downlinks.record_denied_read(sensor.dev_eui, driver.now + 7)
+    assert 6 < driver.count_charged_frames() < 7
+    assert driver.send_uplink()

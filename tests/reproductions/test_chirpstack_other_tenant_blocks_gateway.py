@@ -19,7 +19,7 @@ from tests.reproductions.support.chirpstack_site import Site
 from tests.reproductions.support.clusters import start_cluster
 from tests.reproductions.support.ranches import Animal
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster, is_control=IS_CONTROL):
@@ -45,7 +45,6 @@ def find_violations(cluster, is_control=IS_CONTROL):
     return [summary] if fenced_count else []
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_chirpstack_other_tenant_blocks_gateway():
     with start_cluster(mock_class=ChirpStackMock) as cluster:
         assert_no_violations(find_violations(cluster))

@@ -11,8 +11,9 @@ import pytest
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.operations import after_restore
 from cuesta.domain.airtime import LEASE_DURATION_S
-from cuesta.lorawan.regions import EU868
-from cuesta.lorawan.server_records import GatewayHour
+from cuesta.lorawan.airtime import DataRate
+from cuesta.lorawan.regions import EU868, Channel
+from cuesta.lorawan.server_records import GatewayHour, GatewayLog, LoggedDownlink
 from cuesta.reconciler.airtime.ledger import LEASE_CHARGE_DURATION_S, AirtimeAccount
 from cuesta.reconciler.airtime.reservation import Reservation
 from cuesta.reconciler.settings import DeliverySettings
@@ -182,12 +183,14 @@ async def test_restore_loses_no_lease_where_the_network_enforces_the_duty_cycle(
     assert process.account.get_used_s(0) == 0
 
 
-async def measure_and_send(process, now, hour, large_fragments=False):
+async def measure_and_send(process, now, hour, large_fragments=False, log=None):
     """Return the number of frames that `process` sends `now` seconds after the restore."""
     await backdate_airtime_loss(process.database, datetime.now(UTC) - timedelta(seconds=now))
     await process.renew_lease(now)
     ranches = Mock(gateways={"north": Mock(account_use_times={process.account: now})})
-    server = Mock(fetch_gateway_hours=AsyncMock(return_value=[hour]))
+    server = Mock(
+        fetch_gateway_hours=AsyncMock(return_value=[hour]), fetch_gateway_log=AsyncMock(return_value=log)
+    )
     settings = DeliverySettings("chirpstack", large_fragments=large_fragments)
     await measure_lost_airtime(settings, process.database, ranches, server, Mock(get_time=lambda _: now))
     sent_count = 0
@@ -239,3 +242,30 @@ async def test_airtime_for_lost_leases_is_freed_once_they_have_expired(database)
     assert await measure_and_send(process, LEASE_DURATION_S, build_sf7_hour(200)) == 0
     sent_count = await measure_and_send(process, 740, build_sf7_hour(210))
     assert 0.8 * 36 < 210 * SF7_FRAGMENT_S + sent_count * FRAME_S < 36
+
+
+@pytest.mark.parametrize("hour", [GatewayHour(1800, 0, 0, {}, {}), build_sf7_hour(500)], ids=["none", "full"])
+@pytest.mark.parametrize(
+    ("duration_s", "downlink_count", "expected_count"), [(4000, 0, 65), (4000, 150, 17), (3000, 0, 0)]
+)
+async def test_the_frame_log_frees_the_airtime_that_the_statistics_do_not(
+    database, hour, duration_s, downlink_count, expected_count
+):
+    await finish_archive_restore(database)
+    channel = Channel(EU868.sub_bands[0].min_frequency_hz + 100_000, DataRate(7))
+    log = GatewayLog(0, duration_s, [LoggedDownlink(2000, "hill", channel, 51)] * downlink_count)
+    assert await measure_and_send(Process(database), 90, hour, log=log) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("hour", "expected_count"),
+    [(GatewayHour(1800, 0, 0, {}, {}), 46), (build_sf7_hour(0), 46), (build_sf7_hour(300), 0)],
+)
+async def test_unreadable_devices_fill_an_allowance_only_if_the_statistics_agree(
+    database, hour, expected_count
+):
+    process = Process(database)
+    process.account.unreadable.add_charge(3000, 100)
+    process.send_frames = lambda *_: 0
+    await measure_and_send(process, 90, hour)
+    assert max(process.account.get_free_s(91), 0) // FRAME_S == expected_count

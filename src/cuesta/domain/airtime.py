@@ -1,6 +1,7 @@
 """The rule by which nodes lease a gateway's legal airtime. Times are on the backend's clock."""
 
 from math import inf
+from operator import sub
 
 from msgspec import Struct
 
@@ -16,11 +17,17 @@ _UNMEASURED_FRACTION = 0.3
 
 
 class MeasuredAirtime(Struct, frozen=True):
-    """An upper bound on all that a gateway had sent in a sub-band, from the network server's statistics."""
+    """An upper bound on all that a gateway had sent in a sub-band, from the network server's records."""
 
     measured_at: float
     covered_until: float  # A recorded charge that expires by this time is for a frame that `charges` include.
     charges: list[Charge]
+
+    def sum_covered_s(self, charges: list[Charge], now: float) -> float:
+        return sum(airtime_s for until, airtime_s in charges if now < until <= self.covered_until)
+
+    def compute_unrecorded_s(self, recorded_charges: list[Charge], now: float) -> float:
+        return max(sum_charges(self.charges, now) - self.sum_covered_s(recorded_charges, now), 0.0)
 
 
 class AirtimeReport(Struct, frozen=True):
@@ -42,6 +49,17 @@ class AirtimeGrant(Struct, frozen=True):
     lease_s: float  # The lease includes `held_lease_s`.
     other_charges: list[Charge]  # These are the charges of all other nodes, including their leases.
     needs_measurement: bool = False  # A new measurement would bound the charges that a restore has lost.
+
+
+def sum_charges(charges: list[Charge], now: float) -> float:
+    return sum(airtime_s for until, airtime_s in charges if now < until)
+
+
+def combine_bounds(bounds: list[list[Charge]], now: float) -> list[Charge]:
+    """Return charges whose sum is, at every time from `now` on, the lowest sum among `bounds`."""
+    times = [now, *sorted({until for charges in bounds for until, _ in charges if now < until})]
+    totals_s = [min(sum_charges(charges, time) for charges in bounds) for time in times]
+    return list(zip(times[1:], map(sub, totals_s, totals_s[1:]), strict=True))
 
 
 def grant_lease(report: AirtimeReport, other_charges: list[Charge], loss_age_s: float = inf) -> AirtimeGrant:
@@ -66,11 +84,7 @@ def _bound_lost_airtime(
     lost_at = now - loss_age_s
     if measured is None or measured.measured_at < lost_at:
         return report.limit_s, loss_age_s >= STATISTICS_DELAY_S
-    measured_s = sum(airtime_s for until, airtime_s in measured.charges if now < until)
-    recorded_s = sum(
-        airtime_s for until, airtime_s in recorded_charges if now < until <= measured.covered_until
-    )
-    unrecorded_s = max(measured_s - recorded_s, 0.0)
+    unrecorded_s = measured.compute_unrecorded_s(recorded_charges, now)
     if measured.measured_at >= lost_at + _FINAL_MEASUREMENT_DELAY_S:
         return unrecorded_s, False
     return unrecorded_s + _UNMEASURED_FRACTION * report.limit_s, loss_age_s >= _FINAL_MEASUREMENT_DELAY_S

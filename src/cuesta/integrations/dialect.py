@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 
 from cuesta.integrations.errors import NetworkServerError
 from cuesta.lorawan.events import NetworkEvent, QueueUpdate
-from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour
+from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour, GatewayLog
 
 # A parser takes the request body, Content-Type header and query string as ASGI supplies them. It raises
 # WebhookError for an invalid webhook.
@@ -42,6 +42,8 @@ class RecordsApi(Protocol):
     async def fetch_frame_log(self, dev_eui: str) -> FrameLog: ...
 
     async def fetch_gateway_hours(self, gateway_id: str, start: float, end: float) -> list[GatewayHour]: ...
+
+    async def fetch_gateway_log(self, gateway_id: str) -> GatewayLog: ...
 
 
 class Adapter(NamedTuple):

@@ -20,12 +20,13 @@ from cuesta.integrations.dialect import (
 from cuesta.integrations.errors import (
     NetworkServerError,
     NetworkServerUnavailableError,
+    PermissionDeniedError,
     RateLimitedError,
     ServiceRefusedError,
 )
 from cuesta.integrations.ranch_urls import RanchUrls
 from cuesta.lorawan.events import QueueUpdate
-from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour
+from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour, GatewayLog
 
 # This many consecutive failures open a circuit breaker. The threshold is above 1, because rate limits can
 # apply per device.
@@ -140,7 +141,7 @@ class QueueClient:
         async def fetch_batch(batch: list[str]) -> list[DownlinkCounters | NetworkServerError]:
             results = await cast(RecordsApi, server.api).fetch_counters(batch)
             errors = [each for each in results if isinstance(each, NetworkServerError)]
-            if len(errors) == len(results):
+            if len(errors) == len(results) and not isinstance(errors[0], PermissionDeniedError):
                 raise errors[0]
             return results
 
@@ -155,6 +156,10 @@ class QueueClient:
     ) -> list[GatewayHour]:
         api = cast(RecordsApi, self._get_server(ranch_id, purpose="records").api)
         return await api.fetch_gateway_hours(gateway_id, start, end)
+
+    async def fetch_gateway_log(self, ranch_id: str, gateway_id: str) -> GatewayLog:
+        api = cast(RecordsApi, self._get_server(ranch_id, purpose="records").api)
+        return await api.fetch_gateway_log(gateway_id)
 
     def _get_server(self, ranch_id: str, purpose: str = "queues") -> _Server:
         url = self._urls.get_url(ranch_id)

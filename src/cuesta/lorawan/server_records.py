@@ -53,6 +53,14 @@ class FrameLog(Struct, frozen=True):
     answers: list[LoggedDownlink] = []
 
 
+class GatewayLog(Struct, frozen=True):
+    """The downlinks that a gateway has sent between the first and the last logged frame."""
+
+    first_timestamp: float
+    last_timestamp: float
+    downlinks: list[LoggedDownlink]
+
+
 class GatewayHour(Struct, frozen=True):
     """The frames that a gateway has counted in one clock hour."""
 

@@ -17,7 +17,7 @@ from cuesta.integrations.queue_client import QueueClient
 from cuesta.integrations.reachability import ServerProbe
 from cuesta.lorawan.events import QueueUpdate
 from cuesta.lorawan.multicast import MulticastFrame
-from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour
+from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour, GatewayLog
 from cuesta.reconciler.downlinks.machine import Signal
 from cuesta.server.observability.logs import ThrottledWarning
 from cuesta.server.observability.metrics import Metrics
@@ -55,6 +55,8 @@ class NetworkServer:
         self._queues = QueueClient(dialect, url, ranch_urls, key, ENQUEUE_TIMEOUT_S)
         self.probes: dict[str, ServerProbe] = {}  # The key is the URL without its path.
         self._create_probe = partial(ServerProbe, dialect, key=key)
+        # Group frames go through the broker, without the server's knowledge.
+        self._has_broker = bool(settings.gateway_broker_url or settings.gateway_broker_urls)
         self._tasks = tasks
         self._enqueued_counter = metrics.queue_updates.labels("enqueued")
         self._removed_counter = metrics.queue_updates.labels("removed")
@@ -93,8 +95,10 @@ class NetworkServer:
         urls = {urljoin(url, "/").rstrip("/") for url in set(map(self.get_url, ranch_ids)) if url}
         self.probes |= {url: self._create_probe(url) for url in urls - self.probes.keys()}
 
-    async def fetch_counters(self, ranch_id: str, dev_euis: list[str]) -> list[DownlinkCounters | None]:
-        """Return the counters of a prefix of `dev_euis`, from the server of `ranch_id`. None is a failure."""
+    async def fetch_counters(
+        self, ranch_id: str, dev_euis: list[str]
+    ) -> list[DownlinkCounters | NetworkServerError]:
+        """Return the counters of a prefix of `dev_euis`, from the server of `ranch_id`."""
         try:
             results = await self._queues.fetch_counters(ranch_id, dev_euis)
         except NetworkServerError as error:
@@ -102,7 +106,7 @@ class NetworkServer:
         for result in results:
             if isinstance(result, NetworkServerError):
                 self._tasks.record_failure("fetch_counters", result)
-        return [None if isinstance(result, NetworkServerError) else result for result in results]
+        return results
 
     async def fetch_frame_log(self, ranch_id: str, dev_eui: str) -> FrameLog:
         try:
@@ -119,6 +123,16 @@ class NetworkServer:
         except NetworkServerError as error:
             self._tasks.record_failure("fetch_gateway_hours", error, ranch_id=ranch_id)
             return []
+
+    async def fetch_gateway_log(self, ranch_id: str, gateway_id: str) -> GatewayLog | None:
+        """Return None if the log cannot be read, or can lack some of the backend's frames."""
+        if self._has_broker:
+            return None
+        try:
+            return await self._queues.fetch_gateway_log(ranch_id, gateway_id)
+        except NetworkServerError as error:
+            self._tasks.record_failure("fetch_gateway_log", error, ranch_id=ranch_id)
+            return None
 
     async def aclose(self) -> None:
         for probe in self.probes.values():

@@ -1,6 +1,7 @@
 """Transport for ChirpStack's gRPC API, for management. Queue updates have a cheaper one in `queue_api`."""
 
 import asyncio
+from collections.abc import AsyncGenerator
 from typing import Any
 from urllib.parse import urlsplit
 from uuid import UUID
@@ -12,6 +13,7 @@ from cuesta.integrations.errors import (
     NetworkServerError,
     NetworkServerUnavailableError,
     NotFoundError,
+    PermissionDeniedError,
     RateLimitedError,
     ServiceRefusedError,
 )
@@ -23,6 +25,7 @@ class InternalError(NetworkServerError):
 
 _ERROR_TYPES: dict[grpc.StatusCode, type[NetworkServerError]] = {
     grpc.StatusCode.NOT_FOUND: NotFoundError,
+    grpc.StatusCode.UNAUTHENTICATED: PermissionDeniedError,
     grpc.StatusCode.UNAVAILABLE: ServiceRefusedError,
     grpc.StatusCode.DEADLINE_EXCEEDED: NetworkServerUnavailableError,
     # The server reports an expired deadline with this code.
@@ -72,19 +75,19 @@ class ChirpStackApi:
             raise convert_status(self._url, request, error.code(), error.details()) from error
 
     async def read_stream(
-        self, method: Any, request: Any, idle_timeout_s: float, max_count: int
-    ) -> list[Any]:
-        """Return the messages of a streaming `method` until it ends or pauses for `idle_timeout_s`."""
+        self, method: Any, request: Any, idle_timeout_s: float
+    ) -> AsyncGenerator[Any, None]:
+        """Yield the messages of a streaming `method` until it ends or pauses for `idle_timeout_s`."""
         call = method(request, metadata=self._metadata)
-        messages: list[Any] = []
+        message = None
         try:
-            while len(messages) < max_count:
-                message = await asyncio.wait_for(call.read(), idle_timeout_s if messages else self._timeout_s)
-                if message is grpc.aio.EOF:
-                    break
-                messages.append(message)
+            while True:
+                timeout_s = self._timeout_s if message is None else idle_timeout_s
+                if (message := await asyncio.wait_for(call.read(), timeout_s)) is grpc.aio.EOF:
+                    return
+                yield message
         except TimeoutError:
-            if not messages:
+            if message is None:
                 raise NetworkServerUnavailableError(
                     f"{type(request).__name__} to {self._url} returned nothing within {self._timeout_s} s"
                 ) from None
@@ -92,7 +95,6 @@ class ChirpStackApi:
             raise convert_status(self._url, request, error.code(), error.details()) from error
         finally:
             call.cancel()
-        return messages
 
     async def fetch_gateway_name(self, gateway_id: str) -> str:
         request = api.GetGatewayRequest(gateway_id=gateway_id)

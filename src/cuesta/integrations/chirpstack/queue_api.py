@@ -14,7 +14,7 @@ from cuesta.integrations.chirpstack.api import ChirpStackApi, InternalError, con
 from cuesta.integrations.chirpstack.queue_items import get_item_id
 from cuesta.integrations.errors import NetworkServerError, NotFoundError, QueueOccupiedError, convert_os_error
 from cuesta.lorawan.events import QueueUpdate
-from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour
+from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour, GatewayLog
 from cuesta.network.grpc_client import GrpcClient, GrpcError
 
 _ACTIVATION_PATH = "/api.DeviceService/GetActivation"
@@ -50,6 +50,9 @@ class ChirpStackQueueApi:
 
     async def fetch_gateway_hours(self, gateway_id: str, start: float, end: float) -> list[GatewayHour]:
         return await records.fetch_gateway_hours(self._open_records_api(), gateway_id, start, end)
+
+    async def fetch_gateway_log(self, gateway_id: str) -> GatewayLog:
+        return await records.fetch_gateway_log(self._open_records_api(), gateway_id)
 
     async def aclose(self) -> None:
         self._client.close()

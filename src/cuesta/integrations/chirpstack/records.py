@@ -1,6 +1,8 @@
 """Reads ChirpStack's own records of what it has transmitted."""
 
+import time
 from collections.abc import Iterable
+from contextlib import aclosing
 from math import inf
 from typing import Any
 
@@ -12,11 +14,13 @@ from cuesta.integrations.errors import NetworkServerError
 from cuesta.lorawan.airtime import DataRate
 from cuesta.lorawan.duty_cycle import HOUR_S
 from cuesta.lorawan.regions import Channel
-from cuesta.lorawan.server_records import FrameLog, GatewayHour, LoggedDownlink
+from cuesta.lorawan.server_records import FrameLog, GatewayHour, GatewayLog, LoggedDownlink
 
 # The stream never ends. The server sends the stored entries ten at a time, one second apart.
 _LOG_IDLE_TIMEOUT_S = 1.5
-_MAX_LOG_ENTRY_COUNT = 200
+_GATEWAY_LOG_IDLE_TIMEOUT_S = 5.0
+_MAX_LOG_READ_DURATION_S = 120.0
+_MAX_CLOCK_ERROR_S = 5.0
 _JOIN_ACCEPT_PAYLOAD_BYTES = 20  # A data frame with this payload is as long as an accept with a channel list.
 _MAX_MAC_COMMAND_BYTES = 6  # The log has the commands on port 0 decoded, without their length.
 
@@ -24,11 +28,52 @@ _MAX_MAC_COMMAND_BYTES = 6  # The log has the commands on port 0 decoded, withou
 async def fetch_frame_log(server: ChirpStackApi, dev_eui: str) -> FrameLog:
     request = api.StreamDeviceFramesRequest(dev_eui=dev_eui.lower())
     method = api.InternalServiceStub(server.channel).StreamDeviceFrames
-    entries = await server.read_stream(method, request, _LOG_IDLE_TIMEOUT_S, _MAX_LOG_ENTRY_COUNT)
+    entries = await _read_log(server, method, request, _LOG_IDLE_TIMEOUT_S)
+    return _parse_entries(entries, dev_eui)
+
+
+async def fetch_gateway_log(server: ChirpStackApi, gateway_id: str) -> GatewayLog:
+    request = api.StreamGatewayFramesRequest(gateway_id=gateway_id)
+    method = api.InternalServiceStub(server.channel).StreamGatewayFrames
+    if not (entries := await _read_log(server, method, request, _GATEWAY_LOG_IDLE_TIMEOUT_S)):
+        raise NetworkServerError(f"the frame log of {gateway_id} is empty")
+    log = _parse_entries((each for each in entries if not each.description.endswith("DataUp")), gateway_id)
+    return GatewayLog(_get_timestamp(entries[0]), _get_timestamp(entries[-1]), log.join_accepts + log.answers)
+
+
+async def _read_log(server: ChirpStackApi, method: Any, request: Any, idle_timeout_s: float) -> list[Any]:
+    """Return all stored entries, or raise NetworkServerError. The newest come last, so a part is of no use.
+
+    A busy stream never pauses. It is complete once its entries have been current for `idle_timeout_s`.
+    """
+    started_at = time.time()
+    current_since = inf
+    entries = []
+    async with aclosing(server.read_stream(method, request, idle_timeout_s)) as stream:
+        async for entry in stream:
+            entries.append(entry)
+            now = time.time()
+            is_current = abs(_get_timestamp(entry) - now) < _MAX_CLOCK_ERROR_S
+            current_since = min(current_since, now) if is_current else inf
+            if now > current_since + idle_timeout_s:
+                break
+            if now > started_at + _MAX_LOG_READ_DURATION_S:
+                raise NetworkServerError(
+                    f"{type(request).__name__} returned {len(entries)} entries "
+                    f"in {_MAX_LOG_READ_DURATION_S} s without reaching the end of the log"
+                )
+    return entries
+
+
+def _get_timestamp(entry: Any) -> float:
+    return float(entry.time.ToMicroseconds() / 1e6)
+
+
+def _parse_entries(entries: Iterable[Any], name: str) -> FrameLog:
     try:
         return parse_frame_log(entries)
     except (ValueError, LookupError, TypeError) as error:
-        raise NetworkServerError(f"the frame log of {dev_eui} has an unknown format: {error!r}") from None
+        raise NetworkServerError(f"the frame log of {name} has an unknown format: {error!r}") from None
 
 
 def parse_frame_log(entries: Iterable[Any]) -> FrameLog:
@@ -59,9 +104,7 @@ def parse_frame_log(entries: Iterable[Any]) -> FrameLog:
 def _build_downlink(entry: Any, tx_info: Any, payload_bytes: int) -> LoggedDownlink:
     lora = tx_info["modulation"]["lora"]
     channel = Channel(tx_info["frequency"], DataRate(lora["spreadingFactor"], lora["bandwidth"]))
-    return LoggedDownlink(
-        entry.time.ToMicroseconds() / 1e6, dict(entry.properties)["Gateway ID"], channel, payload_bytes
-    )
+    return LoggedDownlink(_get_timestamp(entry), dict(entry.properties)["Gateway ID"], channel, payload_bytes)
 
 
 async def fetch_gateway_hours(

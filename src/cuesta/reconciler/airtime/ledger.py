@@ -19,6 +19,8 @@ RESERVE_FRACTION = 0.045
 # These are fractions of the allowance. A failed node's lease is lost for an hour, so it grows only with what
 # the node has spent.
 MIN_LEASE_FRACTION, MAX_LEASE_FRACTION = 0.02, 0.15
+# Unless the gateway's statistics suggest more, the answers to unreadable devices take at most this fraction.
+MAX_UNREADABLE_FRACTION = 0.5
 MAX_ITEM_LIFETIME_S = 700.0  # This spans two idle intervals with their jitter.
 # This covers the time from the last read of a queue to the end of the frame, with any RX1 delay.
 TRANSMIT_DELAY_S = 20.0
@@ -72,6 +74,9 @@ class AirtimeAccount:
         self.paid_from_reserve = Charges()
         # These charges are for frames that the network server may just have sent by itself.
         self.unread = Charges()
+        self.unreadable = Charges()  # These are like `unread`, for devices whose counters cannot be read.
+        self._disproved_s = inf  # The statistics rule out this much of `unreadable`. It is inf without any.
+        self.needs_statistics = False  # They would correct `_disproved_s`.
         self.needs_measurement = False
         self._measured: MeasuredAirtime | None = None
         # These are the airtimes of the latest paid and unpaid reservations.
@@ -88,6 +93,9 @@ class AirtimeAccount:
 
     def get_free_s(self, now: float) -> float:
         free_s = self._limit_s - (self.own.get_total_s(now) + self.others.get_total_s(now))
+        if unreadable_s := self.unreadable.get_total_s(now):
+            assumed_s = max(MAX_UNREADABLE_FRACTION * self._limit_s, unreadable_s - self._disproved_s)
+            free_s -= min(unreadable_s, assumed_s)
         return free_s - self.unread.get_total_s(now)
 
     def charge_frames(self, sent_at: float, airtime_s: float) -> None:
@@ -165,6 +173,15 @@ class AirtimeAccount:
         self._reported_at = report.now
         self._unreported_count -= self._reporting_count
         self.needs_measurement = grant.needs_measurement
+        now, measured = report.now, report.measured
+        is_current = measured and now < measured.measured_at + _REPORT_INTERVAL_S
+        is_capped = self.unreadable.get_total_s(now) > MAX_UNREADABLE_FRACTION * self._limit_s
+        self.needs_statistics = is_capped and not is_current
+        if measured and now < measured.covered_until:
+            unrecorded_s = measured.compute_unrecorded_s(report.charges + grant.other_charges, now)
+            self._disproved_s = measured.sum_covered_s(self.unreadable.list_charges(now), now) - unrecorded_s
+        else:
+            self._disproved_s = inf
         if self._max_lease_s:
             self.lease_s += grant.lease_s - report.held_lease_s
             self._lease_expires_at = report.now + LEASE_DURATION_S

@@ -41,10 +41,11 @@ class _UnreadUplink(Struct, gc=False):
     window: Window
     reservation: Reservation | None  # This is the reservation of the downlink that should answer the uplink.
 
-    def add_unread_airtime(self, sign: int) -> None:
+    def add_unread_airtime(self, sign: int, is_readable: bool = True) -> None:
         airtime_s = sign * self.window.compute_airtime_s(_MAC_FRAME_PAYLOAD_BYTES)
         for gateway in () if self.reservation else self.gateways:
-            charges = gateway.get_account(self.window.sub_band).unread
+            account = gateway.get_account(self.window.sub_band)
+            charges = account.unread if is_readable else account.unreadable
             charges.add_charge(self.received_at + FRAME_CHARGE_DURATION_S, airtime_s)
 
 
@@ -179,6 +180,15 @@ class OtherDownlinks:
             uplink.add_unread_airtime(-1)
         return None
 
+    def record_denied_read(self, dev_eui: str, requested_at: float) -> None:
+        """Record that the API key may not read the device, which is another tenant's."""
+        device = self._get_device(dev_eui)
+        for uplink in _pop_unread_uplinks(device, requested_at - READ_DELAY_S):
+            uplink.add_unread_airtime(-1)
+            uplink.add_unread_airtime(1, is_readable=False)
+        self._charge_unlocated_frames(device, device.join_count, requested_at)
+        device.join_count = 0
+
     def charge_frames(self, read: CounterRead, log: FrameLog, now: float) -> None:
         """Charge the frames of `read` exactly if `log` has them, and otherwise at their worst."""
         device = read.device
@@ -207,14 +217,19 @@ class OtherDownlinks:
             unlogged_count = read.frame_count * len(unlogged_counters) / max(len(read.uplink_counters), 1)
         for uplink in read.uplinks if unlogged_count > 0 else ():
             self._charge_gateways(uplink.gateways, uplink.window, now, 1)
-        # No uplink shows the channel of the rest, so each sub-band is charged at the latest data rate.
         count = max(unlogged_count - len(read.uplinks), 0) + max(read.join_count - len(joins), 0)
+        self._charge_unlocated_frames(device, count, now)
+
+    def _charge_unlocated_frames(self, device: _Device, count: float, now: float) -> None:
+        """No uplink shows their channel, so each sub-band is charged at the latest data rate."""
+        if not (count and (latest := device.latest_uplink)):
+            return
         windows = {
             window.sub_band: window
             for frequency_hz in REGIONS[self._settings.region].uplink_frequencies_hz
             for window in list_windows(self._settings, frequency_hz, *latest.window.data_rate)[:1]
         }
-        for window in windows.values() if count else ():
+        for window in windows.values():
             self._charge_gateways(latest.gateways, window, now, count)
 
     def _get_device(self, dev_eui: str) -> _Device:

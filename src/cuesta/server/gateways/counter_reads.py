@@ -9,6 +9,7 @@ from math import ceil
 from zlib import crc32
 
 from cuesta.domain.clock import Clock
+from cuesta.integrations.errors import NetworkServerError, PermissionDeniedError
 from cuesta.lorawan.events import NetworkEvent, Uplink
 from cuesta.lorawan.server_records import DownlinkCounters
 from cuesta.reconciler.airtime.other_downlinks import CounterRead, OtherDownlinks
@@ -25,6 +26,8 @@ MAX_BATCH_SIZE = 8
 _READ_INTERVAL_S = 2
 _PHASE_COUNT = 8  # A power of two makes the fractions of a second exact.
 
+_CounterBatcher = Batcher[str, DownlinkCounters | NetworkServerError]
+
 
 class CounterReads:
     def __init__(
@@ -40,7 +43,7 @@ class CounterReads:
         self._server = server
         self._tasks = tasks
         self._clock = clock
-        self._batchers: dict[str | None, Batcher[str, DownlinkCounters]] = {}  # The key is the server's URL.
+        self._batchers: dict[str | None, _CounterBatcher] = {}  # The key is the server's URL.
         self._running: set[OtherDownlinks] = set()
         self._unknown_devices: dict[str, OtherDownlinks] = {}  # The key is the ranch in the webhook's URL.
 
@@ -97,12 +100,17 @@ class CounterReads:
         for dev_eui, result in zip(dev_euis, results, strict=True):
             # The batcher must still be able to resolve `result` if this task is cancelled.
             counters = await asyncio.shield(result)
-            if counters and (read := downlinks.record_counters(dev_eui, counters, now)):
+            if isinstance(counters, NetworkServerError):
+                if isinstance(counters, PermissionDeniedError) and downlinks is self._unknown_devices.get(
+                    ranch_id
+                ):
+                    downlinks.record_denied_read(dev_eui, now)
+            elif counters and (read := downlinks.record_counters(dev_eui, counters, now)):
                 log_reads.append(self._tasks.start(charge_frames(dev_eui, read)))
         if log_reads:
             await asyncio.wait(log_reads)
 
-    def _get_batcher(self, ranch_id: str) -> Batcher[str, DownlinkCounters]:
+    def _get_batcher(self, ranch_id: str) -> _CounterBatcher:
         url = self._server.get_url(ranch_id)
         if url not in self._batchers:
             fetch_batch = partial(self._server.fetch_counters, ranch_id)

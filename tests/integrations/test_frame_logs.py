@@ -1,0 +1,64 @@
+"""ChirpStack's frame logs, which are streams without an end."""
+
+import asyncio
+import itertools
+import json
+import time
+from contextlib import aclosing, asynccontextmanager
+
+import grpc
+import pytest
+from chirpstack_api import api
+
+from cuesta.integrations.chirpstack import records
+from cuesta.integrations.chirpstack.api import ChirpStackApi
+
+
+def build_entry(description, age_s, counter=0):
+    payload = {"fhdr": {"f_cnt": counter, "f_ctrl": {"f_opts_len": 5}}, "f_port": 10, "frm_payload": "00" * 9}
+    tx_info = {
+        "frequency": 868_100_000,
+        "modulation": {"lora": {"bandwidth": 125_000, "spreadingFactor": 12}},
+    }
+    body = json.dumps({"phy_payload": {"payload": payload}, "tx_info": tx_info})
+    entry = api.LogItem(description=description, body=body, properties={"Gateway ID": "hill"})
+    entry.time.FromMicroseconds(int((time.time() - age_s) * 1e6))
+    return entry
+
+
+@asynccontextmanager
+async def serve_log(entries, is_busy=False):
+    async def stream_frames(_request, _context):
+        for entry in entries:
+            yield entry
+        for counter in itertools.count() if is_busy else ():
+            await asyncio.sleep(0.2)
+            yield build_entry("UnconfirmedDataUp", 0, counter)
+
+    service = api.InternalServiceServicer()
+    service.StreamGatewayFrames = service.StreamDeviceFrames = stream_frames
+    server = grpc.aio.server()
+    api.add_InternalServiceServicer_to_server(service, server)
+    port = server.add_insecure_port("127.0.0.1:0")
+    await server.start()
+    try:
+        async with aclosing(ChirpStackApi(f"http://127.0.0.1:{port}", "key", 30)) as client:
+            yield client
+    finally:
+        await server.stop(None)
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+async def test_a_gateway_log_is_read_up_to_the_present(is_busy):
+    entries = [build_entry("UnconfirmedDataUp", 4000)] * 3000 + [build_entry("UnconfirmedDataDown", 60)]
+    async with serve_log(entries, is_busy) as client:
+        log = await records.fetch_gateway_log(client, "hill")
+    assert log.last_timestamp - log.first_timestamp > 3900
+    assert [each.payload_bytes for each in log.downlinks] == [14]
+
+
+async def test_a_long_device_log_includes_its_newest_answer():
+    entries = [build_entry("UnconfirmedDataUp", 1000 - counter, counter) for counter in range(300)]
+    async with serve_log([*entries, build_entry("UnconfirmedDataDown", 60)]) as client:
+        log = await records.fetch_frame_log(client, "0" * 16)
+    assert [each.uplink_counter for each in log.answers] == [299]
