@@ -19,7 +19,7 @@ from cuesta.storage.errors import (
     PreemptedError,
     StaleAttemptError,
 )
-from cuesta.storage.ranches.attempts import Attempt, record_refusal
+from cuesta.storage.ranches.attempts import UNKEYED_ID_BYTES, Attempt, record_refusal
 
 RESTART_WINDOW_S = 10.0  # A later restart of an import could exceed the load balancer's read timeout.
 
@@ -37,7 +37,7 @@ async def _identify_attempt(
     path = request.scope["path"]
     ranch_id = request.path_params.get("ranch_id", "")
     received_at = request.state.received_at
-    request_id = os.urandom(32)
+    request_id = os.urandom(UNKEYED_ID_BYTES)
     if key:
         head = json.dumps([key, request.method, path, request.query_params.multi_items()])
         request_id = hashlib.sha256(head.encode() + await request.body()).digest()

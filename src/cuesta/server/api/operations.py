@@ -100,7 +100,7 @@ async def _create_operation(
     if dry_run:
         response.status_code = 200
         return PlanOperation(context, ranch_id, Submission(caller.name, None, b"", True, expected_changes))
-    key = attempt.request_id.hex()
+    key = attempt.request_id.hex() if attempt.key_id else None
     return PlanOperation(
         context, ranch_id, Submission(caller.name, key, b"", False, expected_changes, attempt)
     )

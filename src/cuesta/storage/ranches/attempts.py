@@ -16,6 +16,7 @@ from cuesta.storage.errors import IdempotencyKeyReusedError, OvertakenAttemptErr
 
 MAX_TRANSIT_TIME_S = 2.0  # Requests that were sent within this time of each other count as concurrent.
 BACKLOG_DURATION_S = 1.0  # A resumed process reads all waiting requests within this time.
+UNKEYED_ID_BYTES = 16  # The id of a request with a key is longer.
 _MAX_DELAY_S = 30 * 86400.0  # No connection outlasts this, so an older send time comes from an unset clock.
 
 _INSERT_REQUEST = """
@@ -26,6 +27,14 @@ _REPLACE_REFUSAL = """
     UPDATE decided_requests
     SET ranch_id = $2, received_at = $3, decided_at = now(), refusal = NULL, refused_until = NULL
     WHERE request_id = $1
+"""
+# A request without a key is never repeated, so only the arrival of the latest one matters.
+_DELETE_PREVIOUS_UNKEYED = f"""
+    DELETE FROM decided_requests WHERE request_id = (
+        SELECT request_id FROM decided_requests
+        WHERE ranch_id = $1 AND received_at < $2 AND length(request_id) = {UNKEYED_ID_BYTES}
+        ORDER BY received_at DESC LIMIT 1 FOR UPDATE SKIP LOCKED
+    )
 """
 _RECORD_REFUSAL = f"""
     INSERT INTO decided_requests AS stored (request_id, refusal, refused_until, received_at, clock_ids)
@@ -78,6 +87,8 @@ async def claim_request(connection: Connection, attempt: Attempt | None) -> bool
         await connection.execute(_REPLACE_REFUSAL, *values)
     if attempt.key_id:
         await _claim_key(connection, attempt)
+    else:
+        await connection.execute(_DELETE_PREVIOUS_UNKEYED, *values[1:])
     if attempt.check_sender:
         await attempt.check_sender()
     if attempt.may_be_overtaken and _was_delayed(attempt, stored):
