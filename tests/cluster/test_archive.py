@@ -21,6 +21,7 @@ from cuesta.deploy.archive.base_backups import RETENTION, BaseBackup, delete_exp
 from cuesta.deploy.archive.bootstrap import RecoveryTarget, create_data_directory
 from cuesta.deploy.archive.bucket import Archive, Bucket
 from cuesta.deploy.archive.exposure import check_archive_privacy
+from cuesta.deploy.archive.timelines import is_archive_continuous
 from cuesta.deploy.archive.wal import (
     MAX_PENDING_SEGMENT_COUNT,
     build_restore_command,
@@ -179,8 +180,23 @@ def test_target_that_the_archive_lacks_is_refused(bucket):
         verify_target(bucket.archive, RecoveryTarget(datetime(2026, 1, 8, tzinfo=UTC)))
     with pytest.raises(ClusterError, match="has no timeline 9"):
         verify_target(bucket.archive, RecoveryTarget(timeline=9))
-    bucket.upload_stream("wals/00000009.history", BytesIO())
+    bucket.upload_stream("wals/00000009.history", BytesIO(b"1\t0/2000000\tno recovery target specified\n"))
     verify_target(bucket.archive, RecoveryTarget(timeline=9))
+
+
+def test_archive_is_continuous_only_with_a_base_backup_and_all_later_segments(bucket):
+    def add_segments(*numbers, timeline=1):
+        for number in numbers:
+            bucket.upload_stream(format_stem((number >> 8 << 32) + number % 256, timeline), BytesIO())
+        return is_archive_continuous(bucket)
+
+    assert not add_segments(250, 254, 255)
+    add_base_backup(bucket, BaseBackup("first", format_segment(254), datetime.now(UTC)))
+    assert add_segments(256, 257)
+    assert not add_segments(259)
+    bucket.upload_stream("wals/00000002.history", BytesIO(b"1\t1/1000028\tbefore 2027-01-01\n"))
+    assert add_segments(257, 258, timeline=2)
+    assert not add_segments(260, timeline=2)
 
 
 async def test_segments_are_not_padded_while_uploads_fail(postgres):

@@ -22,7 +22,7 @@ from cuesta.cluster.tasks import wait_until
 from cuesta.deploy.archive.base_backups import upload_base_backup
 from cuesta.deploy.archive.bootstrap import TARGET_FILE, RecoveryTarget
 from cuesta.deploy.archive.bucket import Bucket, read_archive
-from cuesta.deploy.archive.wal import build_archive_parameters
+from cuesta.deploy.archive.wal import build_archive_parameters, upload_wal_file
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import write_state
 from cuesta.deploy.hosts import layout
@@ -212,3 +212,57 @@ async def test_archive_that_spans_the_upgrade_restores_to_any_time(deployment_di
     host.bucket.encrypt_plain_objects()
     assert {Path(name).suffix for name in host.bucket.list_objects("")} == {".age", ".info"}
     assert await host.restore_ranch_ids() == {"unencrypted", "encrypted"}
+
+
+@asynccontextmanager
+async def run_archived_host(deployment_directory, directory):
+    host = Host(deployment_directory, directory / "lost")
+    await host.bootstrap_database()
+    async with host.run_server() as database:
+        await host.create_database()
+        await migrate(database)
+        await upload_base_backup(host.bucket, host.superuser_url)
+        await add_ranch(database, "archived")
+        yield host, database
+        await host.archive_current_segment()
+
+
+async def test_fleet_key_is_the_only_secret_that_a_restore_needs(deployment_directory, directory):
+    async with run_archived_host(deployment_directory, directory):
+        host = Host(deployment_directory, directory / "new")
+    host.archive = msgspec.structs.replace(host.archive, database_password="new", replication_password="new")
+    assert await host.restore_ranch_ids() == {"archived"}
+
+
+async def test_restore_skips_a_base_backup_that_an_earlier_restore_has_undone(
+    deployment_directory, directory
+):
+    async with run_archived_host(deployment_directory, directory) as (host, database):
+        target = RecoveryTarget(datetime.now(UTC))
+        await add_ranch(database, "undone")
+        await upload_base_backup(host.bucket, host.superuser_url)
+        await add_ranch(database, "undone-too")
+    host = Host(deployment_directory, directory / "restored")
+    await host.bootstrap_database(target)
+    async with host.run_server() as database:
+        await add_ranch(database, "later")
+        await host.archive_current_segment()
+    assert await Host(deployment_directory, directory / "new").restore_ranch_ids() == {"archived", "later"}
+
+
+async def test_another_database_does_not_overwrite_the_archive(deployment_directory, directory):
+    other = Host(deployment_directory, directory / "other")
+    await other.bootstrap_database()
+    async with run_archived_host(deployment_directory, directory) as (host, _):
+        bucket = host.bucket
+    async with other.run_server():
+        await other.create_database()
+        for _ in range(2):
+            expected_objects = bucket.list_objects("")
+            with pytest.raises(ClusterError, match="archive of another database"):
+                upload_wal_file(bucket, min(other.data_directory.glob("pg_wal/0*")))
+            with pytest.raises(ClusterError, match="archive of another database"):
+                await upload_base_backup(bucket, other.superuser_url)
+            assert bucket.list_objects("") == expected_objects
+            bucket.delete_objects(bucket.list_objects("owner/"))  # Release 0.3.0 recorded no owner.
+    upload_wal_file(bucket, min(host.data_directory.glob("pg_wal/0*")))

@@ -17,8 +17,8 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from cuesta.deploy.archive.bucket import Bucket
-from cuesta.deploy.archive.wal import delete_earlier_wal, get_timeline
+from cuesta.deploy.archive.bucket import ENCRYPTED_SUFFIX, Bucket
+from cuesta.deploy.archive.wal import claim_archive, delete_earlier_wal, get_timeline
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.probes import query_value
 
@@ -43,8 +43,10 @@ class BaseBackup(msgspec.Struct, frozen=True):
 async def upload_base_backup(bucket: Bucket, superuser_url: str) -> None:
     """Back up the primary at `superuser_url`. This waits until the WAL that the backup needs is archived."""
     first_segment = await query_value(superuser_url, "SELECT pg_walfile_name(pg_current_wal_lsn())")
-    if first_segment is None:
+    system_id = await query_value(superuser_url, "SELECT system_identifier FROM pg_control_system()")
+    if first_segment is None or system_id is None:
         raise ClusterError("the database is unavailable, or no longer the primary")
+    await asyncio.to_thread(claim_archive, bucket, system_id)
     backup_id = f"{datetime.now(UTC):%Y%m%dT%H%M%S.%fZ}"
     await asyncio.to_thread(_upload_data_directory, bucket, superuser_url, backup_id)
     description = msgspec.json.encode(BaseBackup(backup_id, first_segment, datetime.now(UTC)))
@@ -59,7 +61,8 @@ def list_base_backups(bucket: Bucket) -> list[BaseBackup]:
     return sorted(filter(None, backups), key=lambda backup: backup.finished_at)
 
 
-def download_base_backup(bucket: Bucket, backup: BaseBackup, data_directory: Path) -> None:
+def download_base_backup(bucket: Bucket, backup: BaseBackup, data_directory: Path) -> bool:
+    """Return whether the backup was encrypted, which proves that it belongs to the fleet key."""
     if not (names := bucket.list_objects(f"{_BASE_PREFIX}{backup.backup_id}/data")):
         raise ClusterError(f"base backup {backup.backup_id} of {bucket.archive.url} has no data")
     data_directory.mkdir(mode=0o700)
@@ -67,6 +70,7 @@ def download_base_backup(bucket: Bucket, backup: BaseBackup, data_directory: Pat
         with _run_filter(["tar", "--extract", "--ignore-zeros", f"--directory={data_directory}"]) as process:
             bucket.download_stream(name, cast(IO[bytes], process.stdin))
     (data_directory / "pg_wal").mkdir(exist_ok=True)
+    return all(name.endswith(ENCRYPTED_SUFFIX) for name in names)
 
 
 def delete_expired_backups(bucket: Bucket, now: datetime) -> None:

@@ -14,13 +14,14 @@ from pathlib import Path
 
 import msgspec
 
-from cuesta.deploy.archive.base_backups import BaseBackup, download_base_backup, list_base_backups
+from cuesta.deploy.archive.base_backups import BaseBackup, download_base_backup
 from cuesta.deploy.archive.bucket import Archive, Bucket
-from cuesta.deploy.archive.wal import WAL_PREFIX, build_restore_command
+from cuesta.deploy.archive.timelines import list_usable_backups
+from cuesta.deploy.archive.wal import OWNER_PREFIX, WAL_PREFIX, build_restore_command
 from cuesta.deploy.configuration import format_database_url
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import read_state, sync_directory
-from cuesta.deploy.probes import query_condition
+from cuesta.deploy.probes import query_condition, query_value
 from cuesta.deploy.process import Command, run_command
 
 TARGET_FILE = "recovery-target.json"  # This file is stored beside the data directory.
@@ -57,14 +58,17 @@ async def create_data_directory(
     target_path = data_directory.with_name(TARGET_FILE)
     target = read_state(target_path, RecoveryTarget) if target_path.exists() else None
     bucket = Bucket(archive)
-    if (backups := list_base_backups(bucket)) or target:
+    if (backups := list_usable_backups(bucket, target.timeline if target else None)) or target:
         target = target or RecoveryTarget()
-        download_base_backup(bucket, target.select_backup(backups), staging_directory)
+        is_encrypted = download_base_backup(bucket, target.select_backup(backups), staging_directory)
         with tempfile.TemporaryDirectory(dir=data_directory.parent) as scratch_directory:
-            await _replay_wal(archive, target, staging_directory, Path(scratch_directory), finish_restore)
+            await _replay_wal(
+                archive, target, staging_directory, Path(scratch_directory), finish_restore, is_encrypted
+            )
     elif bucket.list_objects(WAL_PREFIX):
         raise ClusterError(f"{archive.url} has WAL but no base backup, and a new database would overwrite it")
     else:
+        bucket.delete_objects(bucket.list_objects(OWNER_PREFIX))
         options = "--username=postgres", "--encoding=UTF8", "--locale=C.UTF-8"
         await run_command("initdb", Command([f"{archive.bin_directory}/initdb", *options, staging_directory]))
     staging_directory.rename(data_directory)
@@ -78,6 +82,7 @@ async def _replay_wal(
     data_directory: Path,
     scratch_directory: Path,
     finish_restore: FinishRestore,
+    is_encrypted: bool,
 ) -> None:
     (data_directory / "recovery.signal").touch()
     (scratch_directory / "pg_hba.conf").write_text("local all postgres trust\nlocal all all scram-sha-256\n")
@@ -108,6 +113,8 @@ async def _replay_wal(
             if server.returncode is not None:
                 raise ClusterError("the recovery failed; the log of PostgreSQL precedes this line")
             await asyncio.sleep(POLL_INTERVAL_S)
+        if is_encrypted:  # The fleet key suffices. Otherwise, only the password shows whose the data is.
+            await query_value(superuser_url, f"ALTER ROLE cuesta PASSWORD '{archive.database_password}'")
         if not await query_condition(url, "SELECT true"):
             raise ClusterError(f"{archive.url} was written by a deployment with another secrets.json")
         await finish_restore(url)

@@ -63,13 +63,16 @@ class Bucket:
         self._prefix = archive.key_prefix
         self._client = boto3.Session().client("s3", config=Config(max_pool_connections=MAX_CONNECTION_COUNT))
 
-    def list_objects(self, prefix: str) -> dict[str, datetime]:
-        """Return the modification time of each object whose name starts with `prefix`."""
+    def list_objects(self, prefix: str, start_after: str = "") -> dict[str, datetime]:
+        """Return the modification time of each object whose name has `prefix`, and follows `start_after`."""
         paginator = self._client.get_paginator("list_objects_v2")
+        pages = paginator.paginate(
+            Bucket=self._name, Prefix=self._prefix + prefix, StartAfter=self._prefix + start_after
+        )
         with self._translate_errors("list", prefix):
             return {
                 item["Key"].removeprefix(self._prefix): item["LastModified"]
-                for page in paginator.paginate(Bucket=self._name, Prefix=self._prefix + prefix)
+                for page in pages
                 for item in page.get("Contents", [])
             }
 

@@ -2,6 +2,7 @@
 
 import re
 import shlex
+import struct
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from io import BytesIO
@@ -18,6 +19,8 @@ from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.probes import query_value
 
 WAL_PREFIX = "wals/"
+OWNER_PREFIX = "owner/"
+SEGMENT_BYTES = 2**24
 SEGMENT_INTERVAL_S = 30  # With the time of one upload, this bounds the edits that are lost with all disks.
 MAX_PENDING_SEGMENT_COUNT = 16
 DOWNLOAD_ATTEMPT_COUNT = 3
@@ -26,6 +29,8 @@ EXIT_NOT_FOUND = 100  # No other failure of the command line has this status.
 _TIMELINE_DIGIT_COUNT = 8
 _DIRECTORY_DIGIT_COUNT = 16
 _SEGMENT_PATTERN = re.compile("[0-9A-F]{24}")
+_SYSTEM_ID = struct.Struct("q")
+_SYSTEM_ID_OFFSET = 24  # This is its offset in a segment. In pg_control, it is the first field.
 
 
 def build_archive_parameters(archive: Archive) -> dict[str, str]:
@@ -46,7 +51,32 @@ def build_restore_command(archive: Archive, spool_directory: Path) -> str:
     return f"test -e {path} || {download} || {exit_after_failure}; mv {path} %p || exit 255"
 
 
+def claim_archive(bucket: Bucket, system_id: int) -> None:
+    """Raise ClusterError if the archive belongs to another database, whose segments have the same names.
+
+    `system_id` is PostgreSQL's system identifier, which standbys and restores of the archive keep.
+    """
+    owner_ids = {int(_get_file_name(name)) for name in bucket.list_objects(OWNER_PREFIX)}
+    if (owner_ids or {_read_system_id(bucket) or system_id}) != {system_id}:
+        raise ClusterError(
+            f"{bucket.archive.url} is the archive of another database; restore that with "
+            "`cuesta deploy restore`, or name an empty path in archive.env"
+        )
+    if not owner_ids:
+        bucket.upload_stream(f"{OWNER_PREFIX}{system_id}", BytesIO())
+
+
+def _read_system_id(bucket: Bucket) -> int | None:
+    """Return the system identifier in the latest segment. Releases up to 0.3.0 recorded no owner."""
+    times = bucket.list_objects(WAL_PREFIX)
+    if not (names := [name for name in times if _SEGMENT_PATTERN.fullmatch(_get_file_name(name))]):
+        return None
+    bucket.download_stream(max(names, key=times.__getitem__), segment := BytesIO())
+    return int(_SYSTEM_ID.unpack_from(segment.getbuffer(), _SYSTEM_ID_OFFSET)[0])
+
+
 def upload_wal_file(bucket: Bucket, path: Path) -> None:
+    claim_archive(bucket, *_SYSTEM_ID.unpack_from((path.parent.parent / "global/pg_control").read_bytes()))
     # The file is read first, because a failed read must not replace another host's upload with a part of it.
     bucket.upload_stream(_get_directory(path.name) + path.name, BytesIO(path.read_bytes()))
 
@@ -96,6 +126,18 @@ def delete_earlier_wal(bucket: Bucket, first_segments: list[str]) -> None:
 
 def get_timeline(segment_name: str) -> int:
     return int(segment_name[:_TIMELINE_DIGIT_COUNT], 16)
+
+
+def get_segment_number(segment_name: str) -> int:
+    """Return the position of a segment in the WAL, whatever its timeline."""
+    high, low = divmod(int(segment_name[_TIMELINE_DIGIT_COUNT:], 16), 2**32)
+    return (high << 32) // SEGMENT_BYTES + low
+
+
+def list_segments(bucket: Bucket, first_name: str) -> list[str]:
+    """Return the names of the archived segments from `first_name` on, and of all on later timelines."""
+    names = map(_get_file_name, bucket.list_objects(WAL_PREFIX, _get_directory(first_name) + first_name))
+    return list(filter(_SEGMENT_PATTERN.fullmatch, names))
 
 
 async def limit_pending_segments(superuser_url: str) -> None:

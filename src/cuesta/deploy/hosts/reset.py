@@ -6,9 +6,9 @@ import shutil
 from datetime import UTC, datetime
 from pathlib import Path
 
-from cuesta.deploy.archive.base_backups import list_base_backups
 from cuesta.deploy.archive.bootstrap import TARGET_FILE, RecoveryTarget
 from cuesta.deploy.archive.bucket import Archive, Bucket, read_archive
+from cuesta.deploy.archive.timelines import list_usable_backups
 from cuesta.deploy.archive.wal import find_wal_objects
 from cuesta.deploy.credentials import TlsIdentity
 from cuesta.deploy.errors import ClusterError
@@ -47,11 +47,11 @@ def reset_host(target: RecoveryTarget) -> list[Path]:
 
 def verify_target(archive: Archive, target: RecoveryTarget) -> None:
     bucket = Bucket(archive)
-    target.select_backup(list_base_backups(bucket))
     if target.timeline and target.timeline > 1:  # The first timeline has no history file.
         file_name = f"{target.timeline:08X}.history"
         if file_name not in find_wal_objects(bucket, file_name):
             raise ClusterError(f"{archive.url} has no timeline {target.timeline}")
+    target.select_backup(list_usable_backups(bucket, target.timeline))
 
 
 async def _list_running_members(config: EtcdStartConfig) -> list[str]:

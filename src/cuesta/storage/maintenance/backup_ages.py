@@ -28,3 +28,8 @@ async def fetch_backup_ages(database: Database) -> BackupAges:
 async def record_base_backup(database: Database) -> None:
     async with database.write() as connection:
         await connection.execute("UPDATE installation SET backed_up_at = now()")
+
+
+async def forget_base_backup(database: Database) -> None:
+    async with database.write() as connection:
+        await connection.execute("UPDATE installation SET backed_up_at = NULL")
