@@ -52,6 +52,17 @@ def test_token_that_a_restore_has_suspended_works_again_once_it_is_reinstated(ba
     expect(phone.get_by_role("banner")).to_contain_text("Ana")
 
 
+def test_token_that_an_empty_database_does_not_know_works_again_after_the_restore(backend, ranch, phone):
+    ranch.sign_in(phone)
+    update = f"UPDATE tokens SET token_hash = {{}} WHERE ranch_id = '{ranch.id}'"
+    execute_statement(backend.cluster.database.url, update.format("'x'::bytea || token_hash"))
+    phone.reload()
+    expect(phone.get_by_role("main")).to_contain_text("Sign in to Cuesta")
+    execute_statement(backend.cluster.database.url, update.format("substr(token_hash, 2)"))
+    phone.reload()
+    expect(phone.get_by_role("banner")).to_contain_text("Ana")
+
+
 def test_owner_invites_a_viewer_by_link_and_revokes_the_access(browser, ranch, page):
     ranch.sign_in(page, role="owner")
     follow_link(page, "More")

@@ -6,6 +6,7 @@ from cuesta.storage.edits.rollouts import list_ranches_to_check
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from cuesta.storage.maintenance.retention import prune_history
 from tests.support.plans import DAY_S
+from tests.support.risks import BETWEEN_A_AND_B
 from tests.support.storage import FLEET_KEY
 
 
@@ -26,6 +27,29 @@ async def test_pruning_changes_no_plan(farmer, collars):
     await farmer.undo(removal)
     assert (await farmer.deliver(), await farmer.get_herd_plan()) == (expected_fences, ["B", "C"])
     await farmer.get("/proof", dev_eui=collars[1], at=farmer.get_time(1), refusal="history_unavailable")
+
+
+async def test_pruning_keeps_the_handover_of_a_reissued_edit(farmer):
+    await farmer.send("PUT", "/paddocks/AB", {"name": "AB", "geometry": BETWEEN_A_AND_B})
+    edit = await farmer.move("AB")
+    await farmer.move("B", day=9)
+    await farmer.deliver()
+    await farmer.send("PUT", "/herds/heifers/plan", {"moves": []})
+    await farmer.deliver()
+    farmer.set_day(3)
+    await prune_history(farmer.ranch.database, DAY_S, farmer.ranch.now)
+    plan = await farmer.get(f"/collars/{farmer.ranch.dev_euis[0]}/plan")
+    assert plan["current"]["edit"]["previous_geometry"] == edit["previous_geometry"] is not None
+
+
+async def test_pruning_keeps_the_warnings_for_a_retired_collar_that_returns(farmer, collars):
+    await farmer.move("Pen", collars[:1])
+    await farmer.deliver()
+    await farmer.send("DELETE", f"/collars/{collars[0]}")
+    farmer.set_day(3)
+    await prune_history(farmer.ranch.database, DAY_S, farmer.ranch.now)
+    result = await farmer.post("/collars", {"collars": [{"dev_eui": collars[0], "herd_id": "spares"}]})
+    assert [warning["code"] for warning in result["warnings"]] == ["fence_removed"]
 
 
 async def test_a_move_that_a_restore_lost_is_flagged_until_it_is_replaced(farmer, collars, tmp_path):

@@ -37,7 +37,7 @@ from tests.reproductions.support.responses import select_fields, send_request
 from tests.reproductions.support.shapes import build_paddock
 from tests.reproductions.support.times import format_time
 from tests.reproductions.support.tts_mock import MockServer
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 USER_PREFIX = (
     ["unshare", "--map-user=65534"] if os.geteuid() == 0 else []
@@ -215,7 +215,6 @@ def find_violations(stack):
         )
 
 
-@mark_open_bug()
 def test_archive_restore_voids_all_proofs():
     with patch.dict(os.environ), contextlib.ExitStack() as stack:
         assert_no_violations(find_violations(stack))

@@ -17,7 +17,7 @@ from tests.reproductions.support.commands import run_operator_command, write_bac
 from tests.reproductions.support.ranch_actions import send_write
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.times import format_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -56,7 +56,6 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_ended_token_keeps_descendants():
     with start_cluster() as cluster:
         assert_no_violations(find_violations(cluster))

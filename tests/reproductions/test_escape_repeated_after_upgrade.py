@@ -19,7 +19,7 @@ from tests.reproductions.support.clusters import EXECUTABLE, create_cluster
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.releases import install_release
 from tests.reproductions.support.shapes import build_paddock, get_center
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -58,7 +58,6 @@ def find_violations(cluster):
     )
 
 
-@mark_open_bug()
 def test_escape_repeated_after_upgrade():
     with create_cluster() as cluster:
         assert_no_violations(find_violations(cluster))

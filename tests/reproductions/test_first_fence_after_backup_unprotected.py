@@ -18,7 +18,7 @@ from tests.reproductions.support.ranch_actions import send_write
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import list_warning_codes
 from tests.reproductions.support.shapes import build_paddock, get_center
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -60,7 +60,6 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_first_fence_after_backup_unprotected():
     with start_cluster() as cluster:
         assert_no_violations(find_violations(cluster))

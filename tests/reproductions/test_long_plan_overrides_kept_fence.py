@@ -18,7 +18,7 @@ from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import select_fields
 from tests.reproductions.support.shapes import build_paddock, get_center
 from tests.reproductions.support.times import format_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 MOVE_COUNT = 20 if IS_CONTROL else 40
 
@@ -74,7 +74,6 @@ def find_violations(cluster):
             )
 
 
-@mark_open_bug()
 def test_long_plan_overrides_kept_fence():
     with start_cluster() as cluster:
         assert_no_violations(find_violations(cluster))

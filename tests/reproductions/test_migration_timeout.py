@@ -33,7 +33,6 @@ from tests.reproductions.support.violations import (
     IS_CONTROL,
     assert_no_violations,
     mark_long_running,
-    mark_open_bug,
 )
 
 EVENT_COUNT = 10_000 if IS_CONTROL else 6_000_000
@@ -102,7 +101,6 @@ def find_violations(cluster):
         cluster.process.send_signal(signal.SIGCONT)
 
 
-@mark_open_bug(depends_on_timing=True)
 @mark_long_running
 def test_migration_timeout():
     with create_cluster() as cluster:

@@ -19,7 +19,7 @@ from tests.reproductions.support.clusters import EXECUTABLE, create_cluster
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.releases import install_release
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -50,7 +50,6 @@ def find_violations(cluster):
     yield f"the backup printed {backup.stdout.strip()!r}, but both restores failed: {errors}"
 
 
-@mark_open_bug()
 def test_old_backup_command_unrestorable():
     with create_cluster() as cluster:
         assert_no_violations(find_violations(cluster))

@@ -24,7 +24,6 @@ from tests.reproductions.support.violations import (
     IS_CONTROL,
     assert_no_violations,
     mark_long_running,
-    mark_open_bug,
 )
 
 BACKUP_AGE_S = 10 if IS_CONTROL else 31 * 60
@@ -77,7 +76,6 @@ def find_violations(cluster):
             )
 
 
-@mark_open_bug()
 @mark_long_running
 def test_old_backup_silently_reverts_fence():
     with start_cluster() as cluster:

@@ -22,7 +22,7 @@ from tests.reproductions.support.commands import restore_backup, run_operator_co
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import select_fields
 from tests.reproductions.support.shapes import build_paddock, get_center
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -77,7 +77,6 @@ def find_violations(cluster):
             )
 
 
-@mark_open_bug()
 def test_restored_destination_drops_alerts():
     with start_cluster() as cluster:
         assert_no_violations(find_violations(cluster))

@@ -18,7 +18,7 @@ from tests.reproductions.support.commands import restore_backup, run_operator_co
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
 from tests.reproductions.support.times import format_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -68,7 +68,6 @@ def find_violations(cluster):
         yield "the collar still enforces its fence after the release"
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_second_restore_lowers_version_counter():
     with start_cluster() as cluster:
         assert_no_violations(find_violations(cluster))

@@ -20,7 +20,7 @@ from tests.reproductions.support.commands import restore_backup, run_operator_co
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import select_fields
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 MAX_PAYLOAD_BYTES = 51 if IS_CONTROL else 11
 
@@ -55,7 +55,6 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_small_report_hides_lost_move():
     with start_cluster() as cluster:
         assert_no_violations(find_violations(cluster))

@@ -15,7 +15,7 @@ import subprocess
 from tests.reproductions.support.clusters import EXECUTABLE, start_cluster
 from tests.reproductions.support.commands import get_database_variables, run_operator_command, write_backup
 from tests.reproductions.support.ranches import Ranch
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 BLOCK_BYTES = 65536 + 16
 
@@ -45,7 +45,6 @@ def find_violations(cluster):
             )
 
 
-@mark_open_bug()
 def test_truncated_backup_reported_complete():
     with start_cluster() as cluster:
         assert_no_violations(find_violations(cluster))

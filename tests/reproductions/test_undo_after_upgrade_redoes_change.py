@@ -17,7 +17,7 @@ from tests.reproductions.support.clusters import EXECUTABLE, create_cluster
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.releases import install_release
 from tests.reproductions.support.shapes import build_paddock, convert_geometry
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def describe_fence(ranch):
@@ -51,7 +51,6 @@ def find_violations(cluster):
             )
 
 
-@mark_open_bug()
 def test_undo_after_upgrade_redoes_change():
     with create_cluster() as cluster:
         assert_no_violations(find_violations(cluster))

@@ -14,7 +14,7 @@ from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.releases import install_release
 from tests.reproductions.support.responses import list_warning_codes
 from tests.reproductions.support.shapes import build_paddock, get_center
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -36,7 +36,6 @@ def find_violations(cluster):
         yield f"animal_unfenced was raised, although the edit had the warnings {codes}"
 
 
-@mark_open_bug()
 def test_warned_move_raises_alert_after_upgrade():
     with create_cluster() as cluster:
         assert_no_violations(find_violations(cluster))

@@ -5,10 +5,11 @@ from typer.testing import CliRunner
 
 from cuesta.cli.main import build_app
 from cuesta.storage.collars.contacts import write_contacts
-from cuesta.storage.maintenance.backup import finish_archive_restore
+from cuesta.storage.collars.registration import retire_collar
+from cuesta.storage.maintenance.backup import finish_archive_restore, restore_backup, write_backup
 from cuesta.storage.notifications import destinations
 from cuesta.storage.people.tokens import NewToken, find_tokens, save_token
-from tests.support.storage import BULLS, COW_1, COWS, FENCE_A, START, build_contact
+from tests.support.storage import BULLS, COW_1, COWS, FENCE_A, FLEET_KEY, SPARE, START, build_contact
 
 NAMES = "dismissed", "employed"
 
@@ -73,3 +74,20 @@ async def test_herd_is_listed_until_its_collars_have_reported(database, database
     async with database.write() as connection:
         await connection.execute("UPDATE installation SET counter_floor = counter_floor - 3600e6")
     assert "These steps remain: airtime." in (await run_guide(database_url, "")).output
+
+
+async def test_collars_that_entered_service_after_the_backup_are_listed(
+    database, database_url, ranch, tmp_path
+):
+    await ranch.run(retire_collar, COW_1)
+    await write_backup(database, tmp_path / "backup.zip", FLEET_KEY)
+    await ranch.register(cows=[COW_1, SPARE])
+    await ranch.save("cows", FENCE_A)
+    for _ in range(2):
+        await restore_backup(database, tmp_path / "backup.zip", replace=True, fleet_key=FLEET_KEY)
+        await report_no_fences(database)
+        result = await run_guide(database_url)
+        assert (result.exit_code, COW_1 in result.output, SPARE in result.output) == (1, True, True)
+    await ranch.register(cows=[COW_1, SPARE])
+    await report_no_fences(database)
+    assert "to register again" not in (await run_guide(database_url)).output

@@ -55,4 +55,4 @@ async def test_fence_of_a_silent_collar_is_kept_until_it_is_retired(database, ra
     await ranch.run(retire_collar, COW_3)
     ranch.now = START + 4 * HOUR
     await prune_history(database, HOUR, ranch.now)
-    assert await database.fetch("SELECT FROM receipts WHERE version = 1") == []
+    assert await database.fetch("SELECT dev_eui FROM receipts WHERE version = 1") == [(COW_3,)]

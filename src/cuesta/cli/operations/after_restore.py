@@ -12,6 +12,7 @@ from cuesta.cli.common.session import parse_time
 from cuesta.cli.operations.direct_connection import DatabaseUrlOption, run_operation
 from cuesta.reconciler.airtime.ledger import LEASE_CHARGE_DURATION_S
 from cuesta.storage.connection.database import Database
+from cuesta.storage.maintenance.lost_collars import list_lost_collars
 from cuesta.storage.maintenance.restored_airtime import backdate_airtime_loss, fetch_airtime_lost_at
 from cuesta.storage.maintenance.restored_destinations import (
     SuspendedDestination,
@@ -178,17 +179,20 @@ def _review_destinations(database_url: str) -> bool:
 
 
 def _review_herds(database_url: str) -> bool:
-    if not (herds := run_operation(database_url, "Reading herds", list_unsettled_herds)):
-        print("No collar has a fence that the backup lacks, or has yet to report.")
-        return True
-    print_table(["Ranch", "Herd", "Collars with a lost fence", "Yet to report"], herds)
-    print(
-        "A collar keeps a fence that was saved after the backup. Ask the farmer of such a herd to save the "
-        "fence where the animals are now. Collars normally report within five minutes."
-    )
+    if herds := run_operation(database_url, "Reading herds", list_unsettled_herds):
+        print_table(["Ranch", "Herd", "Collars with a lost fence", "Yet to report"], herds)
+        print(
+            "A collar keeps a fence that was saved after the backup. Ask the farmer of such a herd to save "
+            "the fence where the animals are now. Collars normally report within five minutes."
+        )
+    else:
+        print("No collar of the backup's herds has a later fence, or has yet to report.")
+    print("A collar that entered service after the backup keeps its fence until it is registered again.")
+    if collars := run_operation(database_url, "Reading collars", list_lost_collars):
+        print_table(["Ranch", "Herd", "Collar to register again", "Ear tag"], collars)
     # A dead collar never reports, and must not keep the step open for ever.
-    awaits_reports = run_operation(database_url, "Reading herds", is_restore_recent)
-    return not (awaits_reports or any(herd.ahead_count for herd in herds))
+    is_waiting = bool(herds or collars) and run_operation(database_url, "Reading herds", is_restore_recent)
+    return not (is_waiting or any(herd.ahead_count for herd in herds))
 
 
 def _select_valid_ids(

@@ -37,8 +37,8 @@ _ADMINISTRATOR = Access(
 
 
 class UnauthorizedError(ProblemError):
-    def __init__(self, detail: str, code: str = "unauthorized") -> None:
-        super().__init__(401, code, detail, {"WWW-Authenticate": "Bearer"})
+    def __init__(self, detail: str, code: str = "unauthorized", **parameters: object) -> None:
+        super().__init__(401, code, detail, {"WWW-Authenticate": "Bearer"}, parameters=parameters)
 
 
 def hash_token(token: str) -> bytes:
@@ -87,7 +87,7 @@ def _require_active(records: list[tokens.TokenRecord]) -> list[tokens.TokenRecor
     for record in records:
         if record.status == "expired":
             raise UnauthorizedError(f"the token expired at {record.expires_at}", "token_expired")
-    raise UnauthorizedError("the token is unknown or revoked")
+    raise UnauthorizedError("the token is unknown or revoked", is_unknown=not records)
 
 
 def _select_record(records: list[tokens.TokenRecord], ranch_id: str | None) -> tokens.TokenRecord:

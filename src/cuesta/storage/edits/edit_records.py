@@ -35,8 +35,8 @@ class Edit(EditDraft):
 
 _FIELD_NAMES = [field.name for field in fields(Edit) if field.name != "previous_fence"]
 EDIT_COLUMNS = ", ".join(name for name in _FIELD_NAMES if name not in ("submitted_geometry", "warnings")) + (
-    ", warnings::text, (SELECT previous_fence FROM versions v"
-    " WHERE v.ranch_id = edits.ranch_id AND v.version = edits.version LIMIT 1)"
+    ", warnings::text, coalesce(pruned_previous_fence, (SELECT previous_fence FROM versions v"
+    " WHERE v.ranch_id = edits.ranch_id AND v.version = edits.version LIMIT 1)) AS previous_fence"
 )
 _INSERT_EDIT = "INSERT INTO edits (ranch_id, {}) VALUES ($1, {})".format(
     ", ".join(_FIELD_NAMES), ", ".join(f"${index + 2}" for index in range(len(_FIELD_NAMES)))

@@ -16,6 +16,7 @@ from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import BackupError
 from cuesta.storage.maintenance.backup_files import create_backup_file, open_backup_file
 from cuesta.storage.maintenance.keys import find_backup_recipient
+from cuesta.storage.maintenance.lost_collars import fetch_replaced_collars, record_lost_collars
 from cuesta.storage.maintenance.replaced_state import ReplacedState
 from cuesta.storage.maintenance.restored_airtime import mark_airtime_lost
 from cuesta.storage.maintenance.restored_destinations import suspend_unknown_destinations
@@ -75,11 +76,13 @@ async def restore_backup(
                 await exclude_outdated_nodes(connection)
                 issued_version = await _lock_replaced_tables(connection, replace)
                 replaced_state = await ReplacedState.fetch(connection)
+                replaced_collars = await fetch_replaced_collars(connection)
                 await _create_schema(connection, manifest)
                 await _replace_tables(connection, archive)
                 await apply_migrations(connection, list_migration_ids())
                 await _advance_counters(connection, manifest.taken_at, issued_version)
                 await replaced_state.apply_to_restored_data(connection, fleet_key)
+                await record_lost_collars(connection, replaced_collars)
                 await record_lost_period(connection, manifest.taken_at.timestamp())
     except (
         BadZipFile,

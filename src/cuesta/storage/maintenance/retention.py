@@ -40,10 +40,28 @@ _SELECT_THRESHOLDS = """
     ) l WHERE ranch_id = $1 GROUP BY cohort_id
 """
 
+# The statement returns each version with the collars that still have it active, although they have left.
 _DELETE_VERSIONS = """
-    DELETE FROM versions WHERE cohort_id = $1 AND version = ANY (ARRAY(
-        SELECT version FROM versions WHERE cohort_id = $1 AND (version < $2 OR $2 IS NULL) ORDER BY 1 LIMIT $3
-    )) RETURNING version
+    WITH deleted AS (
+        DELETE FROM versions WHERE cohort_id = $1 AND version = ANY (ARRAY(
+            SELECT version FROM versions WHERE cohort_id = $1 AND (version < $2 OR $2 IS NULL)
+            ORDER BY 1 LIMIT $3
+        )) RETURNING *
+    ), handovers AS (
+        UPDATE edits e SET pruned_previous_fence = previous_fence FROM deleted d
+        WHERE (e.edit_id, e.version) = (d.edit_id, d.version) AND previous_fence IS NOT NULL
+    )
+    SELECT version, to_jsonb(deleted)::text AS fields, dev_euis FROM deleted LEFT JOIN (
+        SELECT confirmed_version AS version, array_agg(dev_eui) AS dev_euis FROM collars
+        WHERE dev_eui IN (SELECT dev_eui FROM periods WHERE cohort_id = $1) GROUP BY 1
+    ) AS holders USING (version)
+"""
+
+# The warnings for a collar that returns to service depend on the fence that it has kept.
+_KEEP_ACTIVE_VERSION = """
+    INSERT INTO versions SELECT kept.* FROM unnest($2::text[]) AS dev_eui, jsonb_populate_record(
+        NULL::versions, $1::text::jsonb || jsonb_build_object('cohort_id', build_retired_cohort_id(dev_eui))
+    ) AS kept WHERE NOT EXISTS (SELECT FROM find_assignment(dev_eui, kept.version))
 """
 
 _DELETE_RECEIPTS = """
@@ -107,9 +125,12 @@ async def prune_history(database: Database, retention_s: float, now: float | Non
     """Delete what expired more than `retention_s` before `now`, which is the database's time by default."""
     result = PruneResult()
     cutoff = (now or await read_database_time(database)) - retention_s
-    for [ranch_id] in await database.fetch("SELECT ranch_id FROM ranches"):
+    ranch_ids = [row["ranch_id"] for row in await database.fetch("SELECT ranch_id FROM ranches")]
+    for ranch_id in ranch_ids:
         result.edit_count += await _prune_plans(database, ranch_id, cutoff)
         result.event_count += await _prune_events(database, ranch_id, cutoff)
+    # A transferred collar also has incidents of its former ranch, which must have `pruned_until` by now.
+    for ranch_id in ranch_ids:
         async with database.write(BULK_TIMEOUT_S) as connection:
             await connection.execute(_DELETE_INCIDENTS, ranch_id, cutoff)
     async with database.write(BULK_TIMEOUT_S) as connection:
@@ -137,6 +158,8 @@ async def _prune_versions(database: Database, ranch_id: str, cutoff: float) -> N
         while count == VERSION_BATCH_SIZE:
             async with database.write(BULK_TIMEOUT_S, priority="preemptible") as connection:
                 rows = await connection.fetch(_DELETE_VERSIONS, cohort_id, threshold, VERSION_BATCH_SIZE)
+                kept_rows = [row[1:] for row in rows if row["dev_euis"]]
+                await connection.executemany(_KEEP_ACTIVE_VERSION, kept_rows)
                 await connection.execute(_DELETE_RECEIPTS, ranch_id, [row["version"] for row in rows])
             count = len(rows)
 

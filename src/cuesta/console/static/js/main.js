@@ -44,7 +44,8 @@ async function openSession(token) {
     if (tokens.getToken() !== token) return synchronizeSession();
     // The operator can reinstate a suspended token, and this device has its only copy.
     if (error.code === "token_suspended") return showSignedOutPage(() => createFailurePage(error, showLocation));
-    tokens.removeToken(token);
+    // A database that has yet to be restored does not know the token.
+    if (!error.parameters.is_unknown) tokens.removeToken(token);
     showSignedOutPage(() => createSignInPage(showLocation, error));
   }
   const getToken = () => (tokens.getToken() === token ? token : "");
