@@ -111,3 +111,10 @@ async def test_the_time_zone_database_of_the_host_is_not_used(ranch, tmp_path):
     finally:
         zoneinfo.reset_tzpath()
     assert edit.activate_at.hour == 13
+
+
+@pytest.mark.parametrize("command", ["stop", "postpone", "update"])
+async def test_plan_command_fails_if_a_release_has_suspended_the_moves(run_as_farmer, ranch, command):
+    await run_as_farmer(ROTATE)
+    await ranch.send_request("POST", "/release")
+    assert "has suspended the moves of herd 'heifers'" in await run_as_farmer(f"plan {command} heifers", 2)

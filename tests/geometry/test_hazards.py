@@ -1,10 +1,14 @@
 import json
+import random
+from unittest.mock import Mock
 
 import pytest
+import shapely
 
 from cuesta.geometry.hazards import HazardIndex
 from cuesta.geometry.landmarks import parse_landmark_geometry
 from cuesta.geometry.polygons import group_by_containment
+from cuesta.geometry.surroundings import select_surroundings
 from cuesta.protocol.fence import snap_point
 from tests.support.shapes import ORIGIN, convert_offset, make_fence, make_polygon, make_rectangle
 
@@ -73,3 +77,23 @@ def test_a_herd_is_grouped_by_the_rule_of_its_collars_even_on_a_boundary(origin)
         for is_inside in (True, False)
     }
     assert [key in groups[True,] for key in [(350, 50), (200, 150), (450, 50)]] == [True, False, False]
+
+
+def test_hazard_on_a_route_is_found_although_its_namesake_overlaps_the_destination():
+    index = HazardIndex(["Road"] * 2, [json.dumps(make_road(north_m, ORIGIN)) for north_m in (-200, 302)])
+    [hit] = index.find_between_fences(make_fence(make_rectangle(0, -700, 300, -400)), make_fence(PADDOCK))
+    assert hit.location[1] == pytest.approx(convert_offset(0, -200)[1], abs=1e-5)
+
+
+def test_self_crossing_line_is_not_split_at_its_crossings(monkeypatch):
+    generator = random.Random(1)
+    offsets_m = [(generator.gauss(150, 5), generator.gauss(-200, 5)) for _ in range(300)] + [(5000, -200)]
+    track = {"type": "LineString", "coordinates": [convert_offset(*offset) for offset in offsets_m]}
+    paddock = make_fence(PADDOCK)
+    assert len(select_surroundings([track], paddock.rings[0])) == 1
+    monkeypatch.setattr(shapely, "intersection", intersect := Mock(wraps=shapely.intersection))
+    [hit] = build_index(Track=track).find_between_fences(
+        make_fence(make_rectangle(0, -700, 300, -400)), paddock
+    )
+    assert shapely.LineString(track["coordinates"]).distance(shapely.Point(hit.location)) < 1e-5
+    assert not any(len(call.args[1]) for call in intersect.call_args_list)

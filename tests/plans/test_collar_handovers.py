@@ -191,6 +191,17 @@ async def test_the_position_of_the_answered_uplink_decides_on_a_missed_step(herd
     assert herd.list_enforced() == ["A+B+C"] * 3
 
 
+async def test_an_outdated_position_does_not_skip_a_missed_step(herd):
+    herd.move_animals("C")
+    await herd.deliver(round_count=1)
+    await herd.farmer.move("B", day=1)
+    await herd.farmer.move("C", day=2)
+    herd.farmer.set_day(2)
+    herd.move_animals(None)
+    await herd.deliver()
+    assert herd.list_enforced() == ["C+B+A"] * 3
+
+
 async def test_a_dropped_stored_move_does_not_stand_in_for_the_missed_step(herd):
     dropped = await herd.farmer.move("Redrawn", day=3)
     await herd.deliver()

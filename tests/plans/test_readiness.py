@@ -1,6 +1,9 @@
 """Whether the gate may be opened, also with wrong clocks."""
 
+import pytest
+
 from cuesta.protocol.report import Containment
+from cuesta.storage.edits.rollouts import list_ranches_to_check
 from tests.support.plans import DAY_S
 
 
@@ -111,3 +114,23 @@ async def test_a_herd_lists_the_same_moves_as_its_plan(farmer):
         # The first move has an estimate, which depends on the time.
         assert herd["scheduled_edits"][1:] == (await farmer.get(f"/herds/{herd['id']}/plan"))["moves"][1:]
         await farmer.move("C", scheduled_moves="keep")
+
+
+@pytest.mark.parametrize("silent_index", [0, 1, 2])
+async def test_a_herd_becomes_ready_while_its_edit_awaits_a_collar_of_another_herd(
+    farmer, collars, silent_index
+):
+    await farmer.ranch.check_rollouts()
+    await farmer.move("B")
+    await farmer.post("/herds", {"id": "strays", "dev_euis": [collars[silent_index]]})
+    await farmer.ranch.check_rollouts()
+    await farmer.deliver(silent=[collars[silent_index]])
+    ranch = farmer.ranch
+    for expected in ([ranch.id], []):
+        assert await list_ranches_to_check(ranch.database, {ranch.id: ranch.now}) == expected
+        await ranch.check_rollouts()
+    events = (await farmer.get("/events"))["items"]
+    assert [event["details"]["paddock_name"] for event in events if event["type"] == "herd_ready"] == [
+        "A",
+        "B",
+    ]

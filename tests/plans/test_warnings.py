@@ -196,9 +196,11 @@ async def test_fencing_a_released_herd_names_its_suspended_moves(farmer):
     suspended = (await farmer.get_herd())["suspended_moves"]
     assert [move["paddock_name"] for move in suspended] == ["AB", "B"]
     assert list_codes(await farmer.post("/release/undo", dry_run="true")) == []
-    for day in (0.5, None):
+    for day, code in [(0.5, "keeps_suspended_moves"), (None, "drops_suspended_moves")]:
         [warning] = (await farmer.move("A", day=day, path="/edits/dry-run"))["warnings"]
-        assert (warning["code"], warning["moves"]) == ("drops_suspended_moves", suspended)
+        assert (warning["code"], warning["moves"]) == (code, suspended)
+    [warning] = (await save_plan(farmer, []))["warnings"]
+    assert (warning["code"], warning["moves"]) == ("keeps_suspended_moves", suspended)
 
 
 async def test_release_reaches_a_retired_collar_until_it_is_undone(farmer, collars):

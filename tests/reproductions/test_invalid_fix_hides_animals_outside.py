@@ -14,7 +14,7 @@ import pytest
 from tests.reproductions.support.ranch_actions import send_small_uplink, send_uplink_without_fix
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_line, build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster, trigger):
@@ -45,6 +45,5 @@ def find_violations(cluster, trigger):
 
 
 @pytest.mark.parametrize("trigger", ["invalid_fix", "small"])
-@mark_open_bug()
 def test_invalid_fix_hides_animals_outside(shared_cluster, trigger):
     assert_no_violations(find_violations(shared_cluster, trigger))

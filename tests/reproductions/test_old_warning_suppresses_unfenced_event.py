@@ -14,7 +14,7 @@ from tests.reproductions.support.ranch_actions import list_events
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import list_warning_codes
 from tests.reproductions.support.shapes import build_paddock, get_center
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -43,6 +43,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_old_warning_suppresses_unfenced_event(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -10,7 +10,7 @@ CONTROL=1: the animal has walked into B.
 from tests.reproductions.support.ranches import Animal, Ranch
 from tests.reproductions.support.responses import list_warning_codes
 from tests.reproductions.support.shapes import build_paddock, get_center
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -42,6 +42,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_replacement_unfences_without_warning(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -9,7 +9,7 @@ CONTROL=1: the names differ.
 
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_line, build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -35,6 +35,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_same_name_hides_hazard_on_route(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

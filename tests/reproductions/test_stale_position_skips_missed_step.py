@@ -16,7 +16,7 @@ from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import list_warning_codes
 from tests.reproductions.support.shapes import build_paddock, get_center
 from tests.reproductions.support.times import format_time, sleep_until
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -52,6 +52,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_stale_position_skips_missed_step(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -19,7 +19,7 @@ import time
 from tests.reproductions.support.clusters import start_cluster
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_line, build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -52,7 +52,6 @@ def find_violations(cluster):
         yield f"GET of the herd's proof: status {status}: {response}"
 
 
-@mark_open_bug()
 def test_tangled_hazard_blocks_edits_and_proofs():
     with start_cluster() as cluster:
         assert_no_violations(find_violations(cluster))

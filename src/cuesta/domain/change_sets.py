@@ -120,7 +120,13 @@ def _list_subjects(before: PlanState, after: PlanState) -> Iterator[_Subject]:
     for cohort in after.cohorts:
         origin = before.get_origin(cohort)
         herds = before.get_herd_of(origin), after.get_herd_of(cohort)
-        yield _Subject(cohort.dev_euis, *herds, before.list_steps(origin), after.list_steps(cohort))
+        reused: defaultdict[Move, set[str]] = defaultdict(set)
+        for dev_eui in cohort.dev_euis.intersection(after.former_moves):
+            reused[after.former_moves[dev_eui]].add(dev_eui)
+        for move, members in reused.items():
+            yield _Subject(frozenset(members), *herds, [Step(before.now, move)], after.list_steps(cohort))
+        if dev_euis := cohort.dev_euis.difference(after.former_moves):
+            yield _Subject(dev_euis, *herds, before.list_steps(origin), after.list_steps(cohort))
 
 
 def _list_missing_steps(

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from operator import attrgetter
 from typing import NamedTuple
@@ -23,7 +23,11 @@ class Transition(NamedTuple):
 
 
 class Holding(NamedTuple):
-    """A collar's fences as the backend knows them. Most collars of a herd have equal holdings."""
+    """A collar's fences as the backend knows them. Most collars of a herd have equal holdings.
+
+    `open_fences` and `moves` are what the collar may hold, so a fence leaves them only on evidence. A
+    handover is certain only from `active`, and only with evidence for `has_entered`.
+    """
 
     # This is the fence of the highest version that the collar has confirmed or reported as active.
     active: Fence = NO_FENCE
@@ -33,7 +37,7 @@ class Holding(NamedTuple):
     moves: tuple[Transition, ...] = ()
     # This is NO_CAPABILITIES for protocol 1, and None until the collar's first contact is saved.
     capabilities: Capabilities | None = None
-    # This is false if `active` is not entered, lost, or replaced by an unknown version.
+    # This is false if `active` is not known to be entered, is lost, or is replaced by an unknown version.
     has_entered: bool = True
     # If this is false, the collar has received nothing: no downlink precedes the first saved contact, and no
     # restore can have lost that contact.
@@ -112,6 +116,16 @@ class Holdings:
             if common_dev_euis := group.dev_euis & dev_euis:
                 members[group.holding] |= common_dev_euis
         return members
+
+    def refit_collar(self, dev_eui: str, position: Point | None) -> "Holdings":
+        """Return the holdings once `dev_eui` is on another animal, which was last seen at `position`."""
+        groups = [replace(each, dev_euis=each.dev_euis - {dev_eui}) for each in self.groups]
+        if group := self._groups_by_dev_eui.get(dev_eui):
+            groups.append(
+                HoldingGroup(group.holding._replace(has_entered=False), group.cohort_id, frozenset([dev_eui]))
+            )
+        positions = {**self.positions, dev_eui: position}
+        return Holdings(groups, {key: each for key, each in positions.items() if each})
 
     @cached_property
     def _groups_by_dev_eui(self) -> dict[str, HoldingGroup]:

@@ -55,7 +55,7 @@ def replace_collar(state: PlanState, dev_eui: str, new_dev_eui: str) -> PlanStat
     [old], cohorts = state.partition_cohorts({dev_eui})
     [new], cohorts = replace(state, cohorts=cohorts).partition_cohorts({new_dev_eui})
     new = replace(new, herd_key=old.herd_key, individual_moves=old.individual_moves)
-    return replace(state, cohorts=[*cohorts, new])
+    return replace(state, cohorts=[*cohorts, new], replaced_dev_euis={new_dev_eui: dev_eui})
 
 
 def has_due_fence(state: PlanState, dev_eui: str) -> bool:

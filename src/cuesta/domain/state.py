@@ -2,13 +2,14 @@
 
 import uuid
 from collections.abc import Iterable, Mapping, Sequence, Set
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Any, Literal, NamedTuple
 
 from cuesta.domain.errors import NotFoundError
 from cuesta.domain.schedules import Schedule
 from cuesta.domain.timelines import (
+    Move,
     Step,
     Timeline,
     drop_ended_moves,
@@ -91,6 +92,10 @@ class PlanState:
     cohorts: Sequence[Cohort]
     new_edits: tuple[NewEdit, ...] = ()
     edit_copies: tuple[EditCopy, ...] = ()
+    # These are the fences that collars which are entering service have from an earlier use, by DevEUI.
+    former_moves: Mapping[str, Move] = field(default_factory=dict)
+    # This maps the DevEUI of a replacement collar to that of the collar which it replaces.
+    replaced_dev_euis: Mapping[str, str] = field(default_factory=dict)
 
     @cached_property
     def herds_by_id(self) -> dict[str, Herd]:

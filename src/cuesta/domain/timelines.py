@@ -49,6 +49,7 @@ class Move(Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 NO_MOVE = Move(0, "", 0.0)
+FORMER_MOVE_KEY = -1  # The move is in no timeline, but a retired collar still has its fence.
 Timeline = tuple[Move, ...]  # The moves are in the order of `sort_moves`.
 
 

@@ -31,6 +31,7 @@ _CACHED_FENCE_COUNT = 2048
 class HazardHit(NamedTuple):
     name: str
     location: Position
+    hazard_index: int  # This identifies the hazard within its `HazardIndex`. Names need not be unique.
 
 
 class FenceHazards(NamedTuple):
@@ -40,11 +41,11 @@ class FenceHazards(NamedTuple):
 
 
 class _Candidates(NamedTuple):
-    names: NDArray[np.object_]
+    indexes: NDArray[np.intp]
     shapes: NDArray[np.object_]
 
     def select(self, mask: NDArray[np.bool_]) -> "_Candidates":
-        return _Candidates(self.names[mask], self.shapes[mask])
+        return _Candidates(self.indexes[mask], self.shapes[mask])
 
 
 class HazardIndex:
@@ -64,7 +65,8 @@ class HazardIndex:
         """Return the hazards that meet `area`, which is in the metres of `projection`."""
         if area.is_empty:
             return []
-        return _locate_hazards(area, self._select_candidates(area, 0, projection), projection)
+        indexes, points = _locate_hazards(area, self._select_candidates(area, 0, projection))
+        return self._build_hits(indexes, points, projection)
 
     def find_on_walk(self, positions: Sequence[Position], destination: Fence) -> list[HazardHit]:
         """Return the hazards that a straight walk from one of `positions` into `destination` can meet."""
@@ -83,13 +85,13 @@ class HazardIndex:
         candidates = self._select_candidates(polygon, HANDOVER_HAZARD_MARGIN_M, projection)
         shapely.prepare(polygon)
         candidates = candidates.select(shapely.dwithin(polygon, candidates.shapes, HANDOVER_HAZARD_MARGIN_M))
-        if not candidates.names.size:
+        if not candidates.indexes.size:
             return FenceHazards()
         is_overlapping = shapely.dwithin(polygon, candidates.shapes, HAZARD_MARGIN_M)
         # Each line ends at the hazard's nearest point, which is in the fence if the two intersect.
         points = shapely.get_coordinates(shapely.shortest_line(polygon, candidates.shapes))[1::2]
         is_outside = ~shapely.contains_xy(Polygon(polygon.exterior), points[:, 0], points[:, 1])
-        hits = _build_hits(candidates.names, points, projection)
+        hits = self._build_hits(candidates.indexes, points, projection)
         return FenceHazards(
             tuple(compress(hits, is_overlapping)), tuple(compress(hits, is_outside & ~is_overlapping))
         )
@@ -125,30 +127,32 @@ class HazardIndex:
             collection = projection.project_geometry(shapely.geometrycollections(shapes[is_selected]))
             shapes[is_selected] = shapely.get_parts(collection)
         indexes, first_occurrences = np.unique(indexes, return_index=True)
-        return _Candidates(self._names[indexes], shapes[first_occurrences])
+        return _Candidates(indexes, shapes[first_occurrences])
+
+    def _build_hits(
+        self, indexes: NDArray[np.intp], points: Coordinates, projection: LocalProjection
+    ) -> list[HazardHit]:
+        degrees = projection.unproject_coordinates(points)
+        return [
+            HazardHit(self._names[index], (round(wrap_longitude(longitude), 6), round(latitude, 6)), index)
+            for index, (longitude, latitude) in zip(indexes.tolist(), degrees.tolist(), strict=True)
+        ]
 
 
 def exclude_hazards(hits: Sequence[HazardHit], excluded: Sequence[HazardHit]) -> list[HazardHit]:
-    names = {hit.name for hit in excluded}
-    return [hit for hit in hits if hit.name not in names]
+    indexes = {hit.hazard_index for hit in excluded}
+    return [hit for hit in hits if hit.hazard_index not in indexes]
 
 
-def _locate_hazards(
-    reach: BaseGeometry, candidates: _Candidates, projection: LocalProjection
-) -> list[HazardHit]:
+def _locate_hazards(reach: BaseGeometry, candidates: _Candidates) -> tuple[NDArray[np.intp], Coordinates]:
+    """Return the indexes of the `candidates` that meet `reach`, and a point of each within it."""
     shapely.prepare(reach)
-    names, overlaps = candidates.select(shapely.intersects(reach, candidates.shapes))
+    indexes, overlaps = candidates.select(shapely.intersects(reach, candidates.shapes))
     is_cut = ~shapely.covers(reach, overlaps)  # An intersection costs far more than this test.
+    # An intersection splits a line at each of its self-crossings, of which a GPS track can have 500,000.
+    is_crossing = is_cut & ~shapely.is_simple(overlaps)
+    is_cut &= ~is_crossing
+    overlaps[is_crossing] = shapely.get_point(shapely.shortest_line(reach, overlaps[is_crossing]), 1)
     overlaps[is_cut] = shapely.intersection(reach, overlaps[is_cut])
     points, point_indexes = shapely.get_coordinates(shapely.point_on_surface(overlaps), return_index=True)
-    return _build_hits(names[point_indexes], points, projection)
-
-
-def _build_hits(
-    names: NDArray[np.object_], points: Coordinates, projection: LocalProjection
-) -> list[HazardHit]:
-    degrees = projection.unproject_coordinates(points)
-    return [
-        HazardHit(name, (round(wrap_longitude(longitude), 6), round(latitude, 6)))
-        for name, (longitude, latitude) in zip(names, degrees.tolist(), strict=True)
-    ]
+    return indexes[point_indexes], points

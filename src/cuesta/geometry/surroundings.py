@@ -5,6 +5,7 @@ from typing import Any, Literal, NamedTuple
 
 import shapely
 from shapely.geometry import shape
+from shapely.geometry.base import BaseGeometry
 
 from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE, Point, convert_to_degrees
 
@@ -27,13 +28,19 @@ def select_surroundings(geometries: Sequence[dict[str, Any]], points: Collection
     west, south, east, north = shapely.MultiPoint(list(map(convert_to_degrees, points))).bounds
     margin = max(east - west, north - south, _MIN_MARGIN_DEGREES)
     area = shapely.box(west - margin, south - margin, east + margin, north + margin)
-    clipped = shapely.intersection(shapely.make_valid([shape(each) for each in geometries]), area)
+    clipped = [clip_to_box(shape(each), area) for each in geometries]
     for tolerance in _TOLERANCES_DEGREES:
         simplified = shapely.simplify(clipped, tolerance)
         if shapely.count_coordinates(simplified) <= _MAX_CORNER_COUNT:
             break
     parts, indexes = shapely.get_parts(simplified, return_index=True)
     return [_convert_part(int(index), part) for part, index in zip(parts, indexes, strict=True) if part]
+
+
+def clip_to_box(geometry: BaseGeometry, box: BaseGeometry) -> BaseGeometry:
+    if isinstance(geometry, shapely.LineString):  # An intersection would split it at each self-crossing.
+        return shapely.clip_by_rect(geometry, *box.bounds)
+    return shapely.make_valid(geometry) & box
 
 
 def _convert_part(geometry_index: int, part: shapely.Geometry) -> MapPart:

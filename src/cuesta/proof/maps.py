@@ -7,6 +7,7 @@ from typing import NamedTuple
 import shapely
 from shapely.geometry.base import BaseGeometry
 
+from cuesta.geometry.surroundings import clip_to_box
 from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE, Point, convert_to_degrees, subtract_points
 from cuesta.schema.proof import ProofEdit, ProofFeature, ProofIncident
 
@@ -106,7 +107,8 @@ class MapDrawer:
         boxes: list[shapely.Polygon] = []
         for index in sorted(self._tree.query(inner_view, "intersects"))[: 4 * _MAX_LABEL_COUNT]:
             feature = self._features[index]
-            part = self._tree.geometries[index].intersection(inner_view)
+            if not (part := clip_to_box(self._tree.geometries[index], inner_view)):
+                continue
             is_line = isinstance(part, shapely.LineString | shapely.MultiLineString)
             point = part.interpolate(0.1, normalized=True) if is_line else part.representative_point()
             half_width = len(feature.name) * _CHARACTER_WIDTH * width / 2

@@ -7,7 +7,6 @@ from cuesta.geometry.strips import is_strip_of, parse_strip_name
 from cuesta.risk.deviations import assess_deviations
 from cuesta.risk.exposures import Exposure, list_exposures, list_new_exposures
 from cuesta.risk.inputs import Circumstances, MapFeature, MoveContent, RanchMap
-from cuesta.risk.releases import find_lost_suspended_moves
 from cuesta.risk.walks import AffectedCollars, WalkAssessor, list_hazard_risks
 from cuesta.risk.warnings import Finding, MoveReference, Risk
 
@@ -21,7 +20,6 @@ def assess_change(
             list_new_exposures(before, after, circumstances.contents), after.now, ranch_map, circumstances
         ),
         *assess_deviations(after, ranch_map.hazards, circumstances, before),
-        *find_lost_suspended_moves(before, after, circumstances),
     ]
 
 

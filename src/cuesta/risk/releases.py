@@ -1,20 +1,24 @@
-"""The risk that the moves which an emergency release has suspended will not resume."""
+"""What an operation means for the moves that an emergency release has suspended."""
 
 from collections.abc import Iterator
 
-from cuesta.domain.state import Herd, PlanState
-from cuesta.domain.timelines import get_due_move, list_live_moves
+from cuesta.domain.state import PlanState
+from cuesta.domain.timelines import get_due_move
 from cuesta.risk.inputs import Circumstances
 from cuesta.risk.warnings import Finding, Risk
 
 _DROPS_MOVES = Risk("drops_suspended_moves", "caution")
+_KEEPS_MOVES = Risk("keeps_suspended_moves", "caution")
 _REMOVES_FENCE = Risk("fence_removed", "caution", (("is_suspended", True),))
 
 
-def find_lost_suspended_moves(
-    before: PlanState, after: PlanState, circumstances: Circumstances
+def assess_suspended_moves(
+    before: PlanState, after: PlanState, circumstances: Circumstances, is_herd_edit: bool
 ) -> Iterator[Finding]:
-    """Find the moves that the undo of a release would have resumed in `before`, and will not in `after`."""
+    """Find the moves that the undo of a release would have resumed in `before`, and will not in `after`.
+
+    If `is_herd_edit`, also find those that will still resume beside the herd's new plan.
+    """
     for herd_id, dev_euis, move, removes_fence in circumstances.forfeited_moves:
         yield Finding(_DROPS_MOVES, herd_id, circumstances.refer_to_move(move, after.now), dev_euis)
         if removes_fence:
@@ -22,7 +26,10 @@ def find_lost_suspended_moves(
     for herd_key, moves in circumstances.suspended_moves.items():
         herd = before.herds[herd_key]
         later_herd = after.herds.get(herd_key)
-        if later_herd and _get_release_end(later_herd, after.now) >= _get_release_end(herd, before.now):
+        if later_herd and get_due_move(later_herd.moves, after.now).release_id:
+            if is_herd_edit:
+                for move in moves:
+                    yield Finding(_KEEPS_MOVES, herd.herd_id, circumstances.refer_to_move(move, after.now))
             continue
         if not later_herd and any(each.herd_key == herd_key for each in before.cohorts):
             continue  # The herd is merged, so `forfeited_moves` has what its collars lose.
@@ -33,10 +40,3 @@ def find_lost_suspended_moves(
             if move.key not in resumed_keys:
                 reference = circumstances.refer_to_move(move, after.now)
                 yield Finding(_DROPS_MOVES, herd.herd_id, reference)
-
-
-def _get_release_end(herd: Herd, now: float) -> float:
-    """Return the time from which the herd is no longer released."""
-    if not get_due_move(herd.moves, now).release_id:
-        return now
-    return min((move.starts_at for move in list_live_moves(herd.moves, now)[1:]), default=float("inf"))

@@ -54,6 +54,10 @@ _MESSAGES: dict[str, str | None] = {
         "Moves and pens of this herd that the emergency release suspended: {count}. They will not resume "
         "when the release is undone."
     ),
+    "keeps_suspended_moves": (
+        "Moves and pens of this herd that the emergency release suspended: {count}. They are unchanged, and "
+        "resume only if the release is undone before another move of the herd is due."
+    ),
     "paddock_changed": "Paddock {name} was redrawn, but these moves still have its former outline.",
     "strip_outside_paddock": "Paddock {name} was redrawn, and these strips now reach beyond it.",
     "paddock_deleted": "Paddock {name} was deleted from the map, but these moves still happen.",
@@ -77,7 +81,8 @@ _REASON_TEXTS = {
 }
 _CODE_RANKS = {code: rank for rank, code in enumerate(_MESSAGES)}
 _SEVERITY_RANKS = {severity: rank for rank, severity in enumerate(get_args(Severity))}
-_MOVE_COUNT_CODES = ("drops_moves", "drops_suspended_moves")  # The `count` of all others is of collars.
+# The `count` of all other codes is of collars.
+_MOVE_COUNT_CODES = ("drops_moves", "drops_suspended_moves", "keeps_suspended_moves")
 _DROPPED_MOVE_CODES = (*_MOVE_COUNT_CODES, "may_still_switch")
 _MAX_LOCATION_COUNT = 100
 _MAX_MARK_LOCATION_COUNT = 5
@@ -196,9 +201,9 @@ def _merge_findings(findings: Sequence[Finding]) -> RiskWarning:
 @lru_cache(1024)
 def _merge_locations(risks: tuple[Risk, ...]) -> tuple[Sequence[str], Sequence[Position]]:
     """Return the names of the hazards of `risks`, and the locations to mark."""
-    hazard_locations = dict(chain.from_iterable(risk.hazards for risk in risks))
-    locations = dict.fromkeys(chain(hazard_locations.values(), *(risk.locations for risk in risks)))
-    return tuple(hazard_locations), tuple(locations)[:_MAX_LOCATION_COUNT]
+    hits = {hit.hazard_index: hit for risk in risks for hit in risk.hazards}.values()
+    locations = dict.fromkeys(chain((hit.location for hit in hits), *(risk.locations for risk in risks)))
+    return tuple(dict.fromkeys(hit.name for hit in hits)), tuple(locations)[:_MAX_LOCATION_COUNT]
 
 
 def _get_time(move: MoveReference) -> float:

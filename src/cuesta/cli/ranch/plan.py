@@ -7,6 +7,7 @@ from typing import Annotated, Any
 
 import typer
 
+from cuesta.cli.common.errors import CommandError
 from cuesta.cli.common.files import read_json_object
 from cuesta.cli.common.output import print_json, print_table
 from cuesta.cli.common.session import Session, api_command, format_value, get_time_zone, parse_time
@@ -15,7 +16,7 @@ from cuesta.cli.ranch.features import get_feature_id
 from cuesta.cli.ranch.review import DigestOption, DryRunOption, Review, YesOption, run_change
 from cuesta.cli.ranch.rollout import describe_progress
 from cuesta.schema.edits import Edit
-from cuesta.schema.herds import PlanMove, PlanRequest
+from cuesta.schema.herds import Plan, PlanMove, PlanRequest
 from cuesta.schema.strips import StripRequest
 
 app = typer.Typer()
@@ -82,7 +83,7 @@ async def postpone_plan(
 ) -> None:
     """Shift all pending moves. Whole days keep their local time across a clock change."""
     ranch = await session.select_ranch()
-    plan = await ranch.get_plan(herd)
+    plan = await _fetch_changeable_plan(session, herd)
     time_zone = await get_time_zone(ranch)
     moves = [
         PlanMove(
@@ -107,6 +108,7 @@ async def stop_plan(
     digest: DigestOption = None,
 ) -> None:
     """Cancel all pending moves. The herd keeps the fence that is due."""
+    await _fetch_changeable_plan(session, herd)
     request = PlanRequest(moves=[])
     await run_change(session, lambda ranch: ranch.put_plan(herd, request), Review(dry_run, yes, digest))
 
@@ -121,9 +123,19 @@ async def update_plan(
     digest: DigestOption = None,
 ) -> None:
     """Give the pending moves into redrawn paddocks the outlines that those have now."""
-    plan = await (await session.select_ranch()).get_plan(herd)
+    plan = await _fetch_changeable_plan(session, herd)
     request = PlanRequest(moves=[_follow_paddock(move) for move in plan.moves], version=plan.version)
     await run_change(session, lambda ranch: ranch.put_plan(herd, request), Review(dry_run, yes, digest))
+
+
+async def _fetch_changeable_plan(session: Session, herd_id: str) -> Plan:
+    plan = await (await session.select_ranch()).get_plan(herd_id)
+    if not plan.moves and any(move.activate_at for move in plan.suspended_moves):
+        raise CommandError(
+            f"the emergency release has suspended the moves of herd {herd_id!r}, and they are unchanged. "
+            "Undo the release and then change them, or give the herd a fence, which drops them."
+        )
+    return plan
 
 
 def _follow_paddock(move: Edit) -> PlanMove:

@@ -32,16 +32,23 @@ def choose_form(collar: CollarState, move: Assignment, preceding_moves: Sequence
     return move.name_predecessor(move.predecessors[0] if is_uncertain else None)
 
 
-def needs_active_version(collar: CollarState, move: Assignment) -> bool:
-    """Return whether the form of `move` depends on the active version, which a small report has omitted."""
+def depends_on_active_version(collar: CollarState, move: Assignment) -> bool:
+    """Return whether the collar accepts only one of several predecessors of the due `move`."""
     capabilities = collar.capabilities
     return (
-        collar.reports_without_active > 0
-        and collar.progress.state is not TransferState.RECEIVING  # A transfer fills the report until it ends.
-        and len(move.predecessors) > 1
+        len(move.predecessors) > 1
         and capabilities.handover
         and not capabilities.corrections
         and is_due(move.activate_at, collar.plan_time)
+    )
+
+
+def needs_active_version(collar: CollarState, move: Assignment) -> bool:
+    """Return whether the form of `move` depends on the active version, which a small report has omitted."""
+    return (
+        collar.reports_without_active > 0
+        and collar.progress.state is not TransferState.RECEIVING  # A transfer fills the report until it ends.
+        and depends_on_active_version(collar, move)
     )
 
 
@@ -63,11 +70,14 @@ def find_missed_step(collar: CollarState, due: Assignment) -> Assignment | None:
         if each.version <= collar.newest_version and (each.activate_at or 0) < due.activate_at
     ]
     fence = collar.find_fence(max([collar.active_version, *preceding_versions]))
-    position = collar.observation.position
     if not fence or fence == due.fence or fence.fingerprint in due.predecessors:
         return None
-    if position and due.fence.contains(position):
+    position = collar.observation.position
+    if position and collar.observation.position_at == collar.last_seen_at and due.fence.contains(position):
         return None
+    transfer = collar.progress.transfer
+    if collar.progress.bitmap and transfer and transfer.version >= due.version:
+        return None  # The collar has a part of `due`, and ignores the fragments of lower versions.
     missed = [
         each for each in _list_unconfirmed(collar) if collar.newest_version < each.version < due.version
     ]

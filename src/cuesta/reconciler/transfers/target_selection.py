@@ -5,7 +5,7 @@ from cuesta.protocol.fence import NO_FENCE, Assignment
 from cuesta.protocol.report import TransferState
 from cuesta.reconciler.collars.challenges import build_storage_challenge, may_precede_restore
 from cuesta.reconciler.collars.state import CollarState
-from cuesta.reconciler.transfers.handover_forms import find_missed_step
+from cuesta.reconciler.transfers.handover_forms import depends_on_active_version, find_missed_step
 from cuesta.reconciler.transfers.lost_moves import may_follow_lost_move
 
 _ACTIVATION_TOLERANCE_S = 60.0
@@ -41,7 +41,12 @@ def select_target(collar: CollarState) -> Assignment | None:
             upcoming.append(assignment)
     if record.restored_version and _is_withheld(collar, [due] if due else upcoming):
         due, upcoming = None, []
-    if due and due.version > newest_version:
+    # A report below the confirmed version can be a replay, which says nothing about the active fence.
+    if (
+        due
+        and due.version > newest_version
+        and not (collar.may_have_lost_storage() and depends_on_active_version(collar, due))
+    ):
         return find_missed_step(collar, due) or due
     if collar.may_have_lost_storage():
         if collar.reported_transfer == build_storage_challenge(record):

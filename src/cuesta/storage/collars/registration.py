@@ -4,6 +4,7 @@ The queue limit does not apply. A DevEUI belongs to one ranch, even when retired
 """
 
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from types import EllipsisType
 
 from asyncpg import Record
@@ -12,12 +13,14 @@ from cuesta.domain import regrouping
 from cuesta.domain.collar_keys import NO_CONSENT, KeyConsent
 from cuesta.domain.regrouping import Regrouping
 from cuesta.domain.state import PlanState
+from cuesta.domain.timelines import FORMER_MOVE_KEY, Move, digest_fence
 from cuesta.storage.collars.ear_tags import check_ear_tags, resolve_collar
 from cuesta.storage.collars.key_changes import admit_keys
 from cuesta.storage.collars.periods import update_periods
 from cuesta.storage.collars.rows import Registration as Registration
 from cuesta.storage.collars.rows import lock_rows, retire_row, upsert_rows
 from cuesta.storage.connection.batches import iterate_batches
+from cuesta.storage.edits.edit_records import decode_fence
 from cuesta.storage.errors import ConflictError, InvalidInputError
 from cuesta.storage.plans.change_records import (
     ChangeSummary,
@@ -50,7 +53,8 @@ async def register_collars(
     herd_ids = {dev_eui: each.herd_id for dev_eui, each in by_dev_eui.items()}
     rows = await lock_rows(ranch, list(herd_ids))
     before = await load_collar_plans(ranch, list(rows), {*herd_ids.values(), options.copy_plan_from})
-    after = regrouping.join_herds(_add_inactive_collars(before, list(herd_ids), rows), herd_ids, options)
+    after = await _add_inactive_collars(ranch, before, list(herd_ids), rows)
+    after = regrouping.join_herds(after, herd_ids, options)
     new_tags = {
         dev_eui: each.animal_id or None
         for dev_eui, each in by_dev_eui.items()
@@ -129,7 +133,7 @@ async def replace_collar(
                 "collar_in_use",
                 **{column: new[column] for column in ("dev_eui", "animal_id", "herd_id")},
             )
-        after = _add_inactive_collars(before, [new_dev_eui], rows)
+        after = await _add_inactive_collars(ranch, before, [new_dev_eui], rows)
         after = regrouping.replace_collar(after, dev_eui, new_dev_eui)
         registrations = [Registration(new_dev_eui, old["herd_id"], key, old["animal_id"] or "")]
         await admit_keys(ranch, submission.author, registrations, key_consent)
@@ -144,7 +148,21 @@ async def replace_collar(
     return outcome
 
 
-def _add_inactive_collars(state: PlanState, dev_euis: Sequence[str], rows: Mapping[str, Record]) -> PlanState:
+async def _add_inactive_collars(
+    ranch: LockedRanch, state: PlanState, dev_euis: Sequence[str], rows: Mapping[str, Record]
+) -> PlanState:
     versions = {dev_eui: 0 for dev_eui in dev_euis if dev_eui not in rows}
     versions |= {dev_eui: row["desired_version"] for dev_eui, row in rows.items() if row["cohort_id"] is None}
-    return regrouping.add_collars(state, versions)
+    confirmed_edits = await ranch.connection.fetch(
+        """
+        SELECT dev_eui, edit_id, fence FROM collars, find_assignment(dev_eui, confirmed_version) v
+        JOIN edits USING (edit_id) WHERE dev_eui = ANY ($2) AND v.ranch_id = $1 AND fence <> ''
+        """,
+        ranch.ranch_id,
+        [dev_eui for dev_eui, version in versions.items() if version],
+    )
+    former_moves = {
+        dev_eui: Move(FORMER_MOVE_KEY, edit_id, 0.0, digest_fence(decode_fence(fence)))
+        for dev_eui, edit_id, fence in confirmed_edits
+    }
+    return replace(regrouping.add_collars(state, versions), former_moves=former_moves)

@@ -13,13 +13,11 @@ from itertools import accumulate
 
 from asyncpg import Record
 
-from cuesta.domain.status import SILENCE_S
 from cuesta.storage.collars.repairs import find_slow_clocks, record_wrong_clocks
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database, set_plan_reuse
-from cuesta.storage.edits.edit_records import fetch_edits
 from cuesta.storage.edits.progress import fetch_assignment_groups
+from cuesta.storage.edits.ready_herds import MAY_BE_READY, find_ready_herds
 from cuesta.storage.errors import PreemptedError
-from cuesta.storage.plans.herd_states import fetch_herds
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 from cuesta.storage.ranches.transactions import RanchSnapshot, lock_ranch
 
@@ -35,20 +33,8 @@ _NEEDS_CHECK = """
     ) IS NOT TRUE
 """
 
-# After a restore, a herd can also become ready by a contact, which ends no rollout.
-_AWAITS_REPORTS = f"""
-    (SELECT counter_floor / 1e6 + {SILENCE_S} > date_part('epoch', now()) FROM installation) AND EXISTS (
-        SELECT FROM herds h WHERE h.ranch_id = ranches.ranch_id AND awaits_ready AND NOT EXISTS (
-            SELECT FROM rollouts r JOIN edits e USING (ranch_id, edit_id)
-            WHERE r.ranch_id = h.ranch_id AND e.herd_key = h.herd_key
-        )
-    )
-"""
-
 _SELECT_ROLLOUTS = f"""
-    SELECT edit_id, due_at, activate_at IS NOT NULL AS is_scheduled, (
-        SELECT revision <> awaited_revision FROM collars WHERE dev_eui = awaited_dev_eui
-    ) AS has_changed_collar, collar_count
+    SELECT edit_id, due_at, activate_at IS NOT NULL AS is_scheduled, collar_count
     FROM rollouts r JOIN edits USING (ranch_id, edit_id), CAST($2 AS float8) AS now
     WHERE ranch_id = $1 AND edit_id <> ALL ($4) AND ({_NEEDS_CHECK}) ORDER BY due_at LIMIT $3
 """
@@ -60,7 +46,8 @@ async def list_ranches_to_check(database: Database, times: Mapping[str, float]) 
         f"""
         SELECT ranch_id FROM unnest($1::text[], $2::float8[]) AS t (ranch_id, now)
         JOIN ranches USING (ranch_id)
-        WHERE next_due_at <= now OR ({_AWAITS_REPORTS})
+        WHERE next_due_at <= now
+            OR EXISTS (SELECT FROM herds h WHERE h.ranch_id = t.ranch_id AND {MAY_BE_READY})
             OR EXISTS (SELECT FROM rollouts r WHERE r.ranch_id = t.ranch_id AND ({_NEEDS_CHECK}))
         """,
         list(times),
@@ -83,8 +70,8 @@ async def _check_batch(database: Database, ranch_id: str, now: float, checked_ed
     async with database.write(BULK_TIMEOUT_S, reuses_plans=True, priority="preemptible") as connection:
         # Unlike `lock_ranch`, this neither waits for a long import nor makes the nodes load the ranch.
         row = await connection.fetchrow(
-            f"""
-            SELECT greatest(plan_time, $2), next_due_at <= $2, {_AWAITS_REPORTS} FROM ranches
+            """
+            SELECT greatest(plan_time, $2), next_due_at <= $2 FROM ranches
             WHERE ranch_id = $1 FOR NO KEY UPDATE SKIP LOCKED
             """,
             ranch_id,
@@ -92,7 +79,7 @@ async def _check_batch(database: Database, ranch_id: str, now: float, checked_ed
         )
         if row is None:
             return False
-        plan_time, has_due_moves, awaits_reports = row
+        plan_time, has_due_moves = row
         if has_due_moves:
             await set_plan_reuse(connection, False)  # A reissue can have any number of collars.
             await lock_ranch(connection, ranch_id, now)
@@ -105,8 +92,7 @@ async def _check_batch(database: Database, ranch_id: str, now: float, checked_ed
         if any(each["is_scheduled"] for each in rows) and (versions := await find_slow_clocks(ranch)):
             await set_plan_reuse(connection, False)
             await record_wrong_clocks(await lock_ranch(connection, ranch_id, now), versions)
-        if events or awaits_reports or any(each["has_changed_collar"] for each in rows):
-            await append_events(connection, events + await _find_ready_herds(ranch))
+        await append_events(connection, events + await find_ready_herds(ranch))
     return len(rows) < len(candidates)
 
 
@@ -144,20 +130,3 @@ async def _update_rollouts(ranch: RanchSnapshot, rows: Sequence[Record]) -> list
         updates,
     )
     return events
-
-
-async def _find_ready_herds(ranch: RanchSnapshot) -> list[NewEvent]:
-    query = "SELECT herd_id FROM herds WHERE ranch_id = $1 AND awaits_ready"
-    if not (rows := await ranch.connection.fetch(query, ranch.ranch_id)):
-        return []
-    statuses = await fetch_herds(ranch, [row["herd_id"] for row in rows])
-    settled_keys = [each.herd.key for each in statuses if each.readiness in ("ready", "no_fence")]
-    await ranch.connection.execute(
-        "UPDATE herds SET awaits_ready = false WHERE herd_key = ANY ($1)", settled_keys
-    )
-    herd_ids = {each.due_move.edit_id: each.herd.herd_id for each in statuses if each.readiness == "ready"}
-    return [
-        NewEvent(ranch.ranch_id, "herd_ready", ranch.now, None, edit_id, details)
-        for edit_id, edit in (await fetch_edits(ranch, list(herd_ids))).items()
-        for details in [{"herd_id": herd_ids[edit_id], "paddock_name": edit.paddock_name}]
-    ]

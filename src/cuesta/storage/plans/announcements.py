@@ -7,6 +7,25 @@ from cuesta.risk.warnings import UNFENCED_CODES, Finding
 from cuesta.storage.connection.database import Connection
 from cuesta.storage.ranches.transactions import LockedRanch
 
+# A warning expires once the collar has confirmed the move's fence and then another one. An undo or the end of
+# a pen can make the same move due again, but that is another walk.
+_SELECT_ANNOUNCED_COLLARS = """
+    WITH announced AS (
+        SELECT dev_eui COLLATE "C", max(saved_at) AS saved_at
+        FROM announced_risks a JOIN changes USING (change_id), unnest(dev_euis) AS dev_eui
+        WHERE a.ranch_id = $1 AND $2 = ANY (move_keys) AND dev_eui IN (SELECT unnest($3::text[])) GROUP BY 1
+    )
+    SELECT dev_eui FROM announced a WHERE (
+        SELECT min(r.version) FILTER (WHERE confirmed.fence = reported.fence)
+            < max(r.version) FILTER (WHERE confirmed.fence <> reported.fence)
+        FROM contacts c JOIN receipts r USING (dev_eui),
+            find_assignment(a.dev_eui, reported_version) AS active JOIN edits reported USING (edit_id),
+            find_assignment(a.dev_eui, r.version) AS earlier JOIN edits confirmed USING (edit_id)
+        WHERE dev_eui = a.dev_eui AND r.kind = 'confirmed' AND r.version < reported_version
+            AND greatest(received_at, earlier.assigned_at) >= a.saved_at
+    ) IS NOT TRUE
+"""
+
 
 async def record_announcements(ranch: LockedRanch, change_id: str, findings: Iterable[Finding]) -> None:
     move_keys: defaultdict[frozenset[str], set[int]] = defaultdict(set)
@@ -24,9 +43,5 @@ async def list_announced_collars(
     connection: Connection, ranch_id: str, move_key: int, dev_euis: Collection[str]
 ) -> set[str]:
     """Return those of `dev_euis` for which a change warned that the move `move_key` leaves them unfenced."""
-    rows = await connection.fetch(
-        "SELECT dev_euis FROM announced_risks WHERE ranch_id = $1 AND $2 = ANY (move_keys)",
-        ranch_id,
-        move_key,
-    )
-    return {dev_eui for row in rows for dev_eui in row["dev_euis"]}.intersection(dev_euis)
+    rows = await connection.fetch(_SELECT_ANNOUNCED_COLLARS, ranch_id, move_key, dev_euis)
+    return {row["dev_eui"] for row in rows}

@@ -28,10 +28,16 @@ _REPORTS = f"""
                 AND NOT EXISTS (SELECT FROM find_assignment(c.dev_eui, reported_stored_version)) THEN 0
             WHEN seen_at IS NOT NULL THEN coalesce(capabilities, 0)
         END AS capabilities,
-        (lost_version = active_version OR reported_version > active_version OR (
-            reported_version = active_version AND containment = {Containment.NOT_ENTERED}
-                AND position_at = seen_at
-        )) IS NOT TRUE AS has_entered
+        CASE
+            WHEN lost_version = active_version OR reported_version > active_version THEN false
+            WHEN reported_version IS DISTINCT FROM active_version THEN NULL
+            WHEN containment = {Containment.CONTAINED} OR handover > 0 THEN true
+            -- An escape can have begun under an earlier version.
+            WHEN containment = {Containment.ESCAPED} AND position_at >= confirmed_at THEN true
+            -- A collar without a valid fix reports the same, so an earlier fix under this version decides.
+            WHEN containment = {Containment.NOT_ENTERED}
+                AND (position_at < seen_at AND position_at >= confirmed_at) IS NOT TRUE THEN false
+        END AS has_entered
     FROM collars c {JOIN_CONTACTS}, LATERAL (
         SELECT CASE WHEN coalesce(reported_version, 0) > confirmed_version
             AND EXISTS (SELECT FROM find_assignment(c.dev_eui, reported_version))
@@ -42,6 +48,7 @@ _REPORTS = f"""
         SELECT CASE
             WHEN capabilities IS NULL THEN coalesce(handover, 0)
             WHEN reported_version < active_version OR (handover > 0 AND position_at < confirmed_at) THEN NULL
+            WHEN handover > 0 AND active_version > confirmed_version AND position_at < reported_at THEN NULL
             ELSE handover
         END AS open_count
     ) AS open
@@ -103,7 +110,7 @@ class _Report(NamedTuple):
     oldest_version: int  # This is the lowest version whose fence can be open or active.
     open_count: int | None  # This is a `HandoverState` value, or None if it is unknown.
     capabilities: int | None  # This is 0 for protocol 1, and None until the first contact is saved.
-    has_entered: bool
+    has_entered: bool | None  # This is None if only the animal's last position can show it.
     is_heard: bool
     version_floor: int  # This is the highest version that can have been issued before a restore.
 
@@ -158,14 +165,35 @@ async def _resolve_groups(ranch: RanchSnapshot, records: Iterable[Iterable[Any]]
         active = (
             None if holding.active in holding.foreign_fences else open_versions.get(report.active_version)
         )
-        alternatives = _list_alternatives(
-            holding, report.open_count, passed, active.handover.predecessors if active else ()
-        )
+        predecessors = active.handover.predecessors if active else ()
+        alternatives = _list_alternatives(holding, report.open_count, passed, predecessors)
         for alternative, members in _select_alternatives(
             alternatives, passed, frozenset(located + unlocated), positions
         ):
-            groups.append(HoldingGroup(alternative, row.cohort_id, members))
+            group = HoldingGroup(alternative, row.cohort_id, members)
+            groups += (
+                _infer_entries(group, predecessors, positions) if report.has_entered is None else [group]
+            )
     return Holdings(groups, positions)
+
+
+def _infer_entries(
+    group: HoldingGroup, predecessors: Sequence[Fence], positions: Mapping[str, Point]
+) -> list[HoldingGroup]:
+    """An animal has entered if it was last seen in the active fence, or on a route of handovers to it."""
+    holding = group.holding
+    route = [fence for fence in holding.open_fences if fence in predecessors]
+    for later in route:  # The loop also visits the fences that it appends.
+        route += [
+            each for each in holding.open_fences if each not in route and holding.can_hand_over(each, later)
+        ]
+    containments = group_by_containment([holding.active, *route], positions, group.dev_euis)
+    entered = frozenset[str]().union(*(members for key, members in containments.items() if any(key)))
+    return [
+        HoldingGroup(holding._replace(has_entered=has_entered), group.cohort_id, dev_euis)
+        for has_entered, dev_euis in [(True, entered), (False, group.dev_euis - entered)]
+        if dev_euis
+    ]
 
 
 def _build_holding(
@@ -192,7 +220,7 @@ def _build_holding(
         active=active,
         moves=tuple(reversed(dict.fromkeys(reversed(moves)))),
         capabilities=_decode_capabilities(report.capabilities),
-        has_entered=report.has_entered,
+        has_entered=bool(report.has_entered),
         is_heard=report.is_heard or (bool(versions) and versions[0].version <= report.version_floor),
         foreign_fences=frozenset(foreign_fences - own_fences),
     )
@@ -208,8 +236,8 @@ def _list_alternatives(
     if not holding.active.rings or open_count == 0:
         return [holding]
     route = [fence for fence in dict.fromkeys(reversed(passed)) if fence.rings and fence != holding.active]
-    if open_count is None and route:  # The saved position is older too, so it selects no fence.
-        return [holding._replace(open_fences=tuple(route))]
+    if open_count is None:  # The saved position is older too, so it selects no fence.
+        return [holding._replace(open_fences=tuple(dict.fromkeys((*route, *predecessors))))]
     if open_count == HandoverState.STRAGGLING:
         open_fences = route if len(route) > 1 else list(dict.fromkeys((*predecessors, *route)))
         return [holding._replace(open_fences=tuple(open_fences))]

@@ -19,7 +19,7 @@ _SELECT_POSSIBLE_VERSIONS = f"""
         SELECT cohort_id, greatest(first_version, since_version) AS first_version, last_version,
             stored_version, confirmed_version, is_foreign, array_agg(dev_eui) AS dev_euis, max((
                 SELECT received_at FROM receipts r
-                WHERE since_version < confirmed_version
+                WHERE ($5 OR since_version < confirmed_version)
                     AND (r.dev_eui, version, kind) = (bounds.dev_eui, stored_version, 'stored')
             )) AS received_at
         FROM unnest($2::text[], $3::integer[]) AS bounds (dev_eui, since_version)
@@ -36,7 +36,7 @@ _SELECT_POSSIBLE_VERSIONS = f"""
             SELECT version, coalesce(activate_at, 0) AS activate_at, edit_id FROM versions
             WHERE cohort_id = ranges.cohort_id AND version BETWEEN first_version AND last_version
                 AND (version >= stored_version OR withdrawn_at > coalesce(stored_at, 0)
-                    OR version < confirmed_version
+                    OR ($5 OR version < confirmed_version)
                         AND coalesce(activate_at, 0) <= greatest(stored_at, received_at))
         )
         (SELECT (version, 0::bigint, edit_id, is_foreign) FROM possible WHERE activate_at <= plan_time
@@ -74,7 +74,8 @@ async def fetch_possible_versions(
 ) -> dict[str, frozenset[PossibleVersion]]:
     """Return the versions that each collar can hold or still activate, from its `since_versions` on.
 
-    `is_exhaustive` adds the versions of former ranches, and every reissue of each move that can be stored.
+    `is_exhaustive` adds the versions of former ranches, every reissue of each move that can be stored, and
+    the withdrawn versions that a collar can have activated since its last confirmed one.
     """
     if not since_versions:
         return {}

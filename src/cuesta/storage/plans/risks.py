@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence, Set
 from dataclasses import replace
 from typing import NamedTuple
 
+from cuesta.domain.change_sets import ChangeKind
 from cuesta.domain.holdings import HoldingGroup, Holdings
 from cuesta.domain.reverting import list_release_ids
 from cuesta.domain.state import PlanState
@@ -12,12 +13,13 @@ from cuesta.domain.suspensions import list_forfeited_moves, list_suspended_moves
 from cuesta.domain.timelines import Move, list_live_moves
 from cuesta.risk.assessment import assess_change, assess_features, assess_plans
 from cuesta.risk.inputs import Circumstances, MapFeature, RanchMap
+from cuesta.risk.releases import assess_suspended_moves
 from cuesta.risk.warnings import Finding, MoveReference
 from cuesta.storage.connection.threads import compute_in_transaction
 from cuesta.storage.edits.edit_records import Edit
 from cuesta.storage.plans.change_records import fetch_patches
 from cuesta.storage.plans.contents import convert_edit, fetch_contents
-from cuesta.storage.plans.holdings import fetch_herd_collars
+from cuesta.storage.plans.holdings import fetch_herd_collars, fetch_holdings
 from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.ranches.ranch_maps import load_ranch_map
 from cuesta.storage.ranches.transactions import RanchSnapshot
@@ -30,20 +32,26 @@ class StandingRisks(NamedTuple):
 
 async def assess_operation(
     ranch: RanchSnapshot,
+    kind: ChangeKind,
     before: PlanState,
     after: PlanState,
-    new_edits: Iterable[Edit],
+    new_edits: Sequence[Edit],
     holdings: Holdings,
 ) -> list[Finding]:
     """Return the new risks. `holdings` must include each collar whose plan changes."""
+    for dev_eui, replaced_dev_eui in after.replaced_dev_euis.items():
+        positions = (await fetch_holdings(ranch, [replaced_dev_eui])).positions
+        holdings = holdings.refit_collar(dev_eui, positions.get(replaced_dev_eui))
     circumstances = await _load_circumstances(ranch, [before, after], new_edits, holdings)
     # An emergency release leaves no fence and adds no collar, so it never waits for a large map.
     has_fence = any(move.fence_digest for move in _list_moves(after))
     has_new_collar = any(cohort.cohort_id is None for cohort in after.cohorts)
     ranch_map = await load_ranch_map(ranch) if has_fence or has_new_collar else RanchMap()
-    return await compute_in_transaction(
+    findings = await compute_in_transaction(
         ranch.connection, assess_change, before, after, ranch_map, circumstances
     )
+    is_herd_edit = kind in ("plan", "transit") or (kind == "edit" and bool(new_edits[0].herd_key))
+    return [*findings, *assess_suspended_moves(before, after, circumstances, is_herd_edit)]
 
 
 async def assess_map_change(

@@ -74,7 +74,7 @@ async def save_change(
 
     holdings = await fetch_affected_holdings(ranch, issue)
     findings = [
-        *await assess_operation(ranch, before, after, edits, holdings),
+        *await assess_operation(ranch, kind, before, after, edits, holdings),
         *list_draft_findings(edits),
         *restore_findings,
     ]

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from cuesta.domain.collar_keys import KeyConsent
 from cuesta.domain.regrouping import Regrouping
+from cuesta.domain.timelines import FORMER_MOVE_KEY
 from cuesta.geometry.files.collars.items import CollarRow
 from cuesta.geometry.files.notes import Note, create_note
 from cuesta.storage.collars.registration import Registration, register_collars
@@ -50,7 +51,7 @@ def _add_row_notes(rows: Sequence[CollarRow], summary: ChangeSummary) -> None:
             name = summary.edits[change.after.edit_id].paddock_name
             message = "it gets that herd's fence" + (f", {name!r}" if name else "")
             notes |= dict.fromkeys(change.dev_euis, create_note("fence_changed", message, name=name))
-        elif change.before.fence_digest:
+        elif change.before.fence_digest and change.before.key != FORMER_MOVE_KEY:
             notes |= dict.fromkeys(change.dev_euis, FENCE_REMOVED)
     for warning in summary.warnings:
         if warning.code == "fence_removed" and warning.parameters.get("is_suspended"):

@@ -43,6 +43,10 @@ const WARNINGS = {
   keeps_fence: () => translate("The retired collar keeps its fence, so take it off the animal."),
   drops_suspended_moves: () =>
     translate("The emergency release suspended these moves. Undoing it will no longer resume them."),
+  keeps_suspended_moves: () =>
+    translate(
+      "The emergency release suspended these moves. They resume if it is undone before the next move.",
+    ),
   paddock_changed: (parameters) =>
     translate("{name} was redrawn, but planned moves still have its former outline.", parameters),
   strip_outside_paddock: (parameters) =>

@@ -1,0 +1,21 @@
+# An old warning suppressed the event of a later walk
+
+## How it showed
+
+An independent tester completed a warned walk, released the ranch and undid that without a warning. The animal left
+before its fence arrived, and no `animal_unfenced` followed.
+
+## Cause
+
+A warning was stored under its move's key and never expired. An undo, or the end of a pen, makes the same move due
+again.
+
+## Fix
+
+A warning expires for a collar once its receipts show the move's fence and then another one. This is derived when an
+unfenced period is checked, so it also holds for stored warnings. Deleting warnings in the undo would have missed the
+end of a pen.
+
+## Test
+
+`tests/plans/test_unfenced_warnings.py`, `test_warning_of_a_completed_walk_does_not_suppress_the_event_of_a_later_one`.

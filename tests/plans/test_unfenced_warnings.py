@@ -1,0 +1,69 @@
+"""An unfenced animal gets a warning or an event, also if the latest report or collar says nothing."""
+
+import pytest
+
+from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
+from tests.support.api import allocate_dev_euis
+from tests.support.live_herd import create_live_herd
+from tests.support.risks import list_codes, save_road
+
+
+@pytest.fixture
+async def herd(server):
+    async with create_live_herd(server, REFERENCE_CAPABILITIES) as herd:
+        yield herd
+
+
+@pytest.mark.parametrize("is_small", [False, True])
+async def test_report_without_a_position_does_not_count_as_an_entry(herd, is_small):
+    await save_road(herd.farmer, (220, 50), (220, 350))
+    await herd.farmer.move("C")
+    await herd.deliver()
+    if is_small:
+        herd.max_report_bytes = 11
+    else:
+        herd.move_animals(None)
+    await herd.deliver(round_count=1)
+    assert {"animals_outside", "hazard_on_route"} <= set(list_codes(await herd.farmer.move("B")))
+
+
+async def test_invalid_fix_of_a_contained_animal_causes_no_warning(herd):
+    herd.move_animals(None)
+    await herd.deliver(round_count=1)
+    assert list_codes(await herd.farmer.move("B")) == []
+
+
+@pytest.mark.parametrize("paddock", ["A", "B"])
+async def test_replacement_warns_of_an_animal_that_only_a_handover_holds(herd, paddock):
+    await herd.farmer.move("B")
+    herd.move_animals(paddock)
+    await herd.deliver()
+    spares = allocate_dev_euis(1)
+    result = await herd.farmer.post(f"/collars/{herd.ranch.dev_euis[0]}/replace", {"dev_eui": spares[0]})
+    named = [each["dev_euis"] for each in result["warnings"] if each["code"] == "animals_outside"]
+    assert named == ([spares] if paddock == "A" else [])
+
+
+async def test_replacement_names_the_fence_that_a_reused_collar_still_has(farmer, collars):
+    await farmer.move("Pen", collars[:1])
+    await farmer.deliver()
+    await farmer.send("DELETE", f"/collars/{collars[0]}")
+    result = await farmer.post(f"/collars/{collars[1]}/replace", {"dev_eui": collars[0]})
+    [group] = result["changes"]["fences"]
+    assert [group[side] and group[side]["paddock_name"] for side in ("before", "after")] == ["Pen", "A"]
+
+
+async def test_warning_of_a_completed_walk_does_not_suppress_the_event_of_a_later_one(herd):
+    async def count_events():
+        return sum(each["type"] == "animal_unfenced" for each in (await herd.farmer.get("/events"))["items"])
+
+    await herd.farmer.move("Far")
+    await herd.deliver()
+    assert await count_events() == 0
+    herd.move_animals("Far")
+    await herd.farmer.post("/release")
+    await herd.deliver()
+    assert list_codes(await herd.farmer.post("/release/undo")) == []
+    herd.move_animals("C")
+    await herd.deliver()
+    assert await count_events() == 3
