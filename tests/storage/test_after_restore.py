@@ -4,11 +4,13 @@ from datetime import UTC, datetime, timedelta
 from typer.testing import CliRunner
 
 from cuesta.cli.main import build_app
+from cuesta.protocol.fence import NO_FENCE
 from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.collars.registration import retire_collar
 from cuesta.storage.maintenance.backup import finish_archive_restore, restore_backup, write_backup
 from cuesta.storage.notifications import destinations
 from cuesta.storage.people.tokens import NewToken, find_tokens, save_token
+from cuesta.storage.plans.editing import release_ranch
 from tests.support.storage import BULLS, COW_1, COWS, FENCE_A, FLEET_KEY, SPARE, START, build_contact
 
 NAMES = "dismissed", "employed"
@@ -76,7 +78,7 @@ async def test_herd_is_listed_until_its_collars_have_reported(database, database
     assert "These steps remain: airtime." in (await run_guide(database_url, "")).output
 
 
-async def test_collars_that_entered_service_after_the_backup_are_listed(
+async def test_collars_that_entered_service_after_the_backup_are_listed_and_released(
     database, database_url, ranch, tmp_path
 ):
     await ranch.run(retire_collar, COW_1)
@@ -88,6 +90,8 @@ async def test_collars_that_entered_service_after_the_backup_are_listed(
         await report_no_fences(database)
         result = await run_guide(database_url)
         assert (result.exit_code, COW_1 in result.output, SPARE in result.output) == (1, True, True)
+    [release] = (await ranch.run(release_ranch)).edits
+    assert await ranch.list_pending(COW_1) == [(release.version, NO_FENCE)]
     await ranch.register(cows=[COW_1, SPARE])
     await report_no_fences(database)
     assert "to register again" not in (await run_guide(database_url)).output

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import sys
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import UTC, datetime
@@ -16,6 +17,7 @@ from cuesta.cli.operations.wal import ArchivePathOption
 from cuesta.deploy.archive.base_backups import delete_expired_backups, upload_base_backup
 from cuesta.deploy.archive.bootstrap import TARGET_FILE, create_data_directory
 from cuesta.deploy.archive.bucket import Archive, Bucket, read_archive
+from cuesta.deploy.archive.timelines import is_archive_continuous
 from cuesta.deploy.archive.wal import (
     limit_pending_segments,
 )
@@ -33,12 +35,14 @@ from cuesta.storage.maintenance.backup import finish_archive_restore
 from cuesta.storage.maintenance.backup_ages import (
     BASE_BACKUP_INTERVAL_S,
     fetch_backup_ages,
+    forget_base_backup,
     record_base_backup,
 )
 from cuesta.storage.maintenance.upgrade import is_schema_current
 
 _IS_PRIMARY = "SELECT NOT pg_is_in_recovery()"
 BACKUP_RETRY_DELAY_S = 60
+ARCHIVE_CHECK_INTERVAL_S = 300
 
 app = typer.Typer()
 logger = structlog.get_logger()
@@ -99,6 +103,7 @@ def maintain_database() -> None:
 
 async def _maintain_archive(archive: Archive, config: DatabaseStartConfig) -> None:
     url = config.local_node.superuser_url
+    next_check_time = 0.0
     while True:
         await asyncio.sleep(CHECK_INTERVAL_S)
         is_primary = await query_value(url, _IS_PRIMARY)
@@ -106,6 +111,9 @@ async def _maintain_archive(archive: Archive, config: DatabaseStartConfig) -> No
             Path(config.data_directory).with_name(TARGET_FILE).unlink(missing_ok=True)
             await limit_pending_segments(url)
         try:
+            if is_primary and time.monotonic() >= next_check_time:
+                await _check_continuity(archive, url)
+                next_check_time = time.monotonic() + ARCHIVE_CHECK_INTERVAL_S
             if is_primary:
                 await _back_up_if_due(archive, url)
         except StoreUnavailableError as error:
@@ -134,6 +142,14 @@ async def _encrypt_archive(archive: Archive, superuser_url: str) -> None:
 
 def _open_database(superuser_url: str) -> Database:
     return Database(superuser_url.replace("/postgres?", "/cuesta?"))
+
+
+async def _check_continuity(archive: Archive, superuser_url: str) -> None:
+    """Make a base backup due if the bucket is new, was emptied or lacks a segment."""
+    if not await asyncio.to_thread(is_archive_continuous, Bucket(archive)):
+        async with _open_database(superuser_url) as database:
+            if await is_schema_current(database):
+                await forget_base_backup(database)
 
 
 async def _back_up_if_due(archive: Archive, superuser_url: str) -> None:

@@ -21,11 +21,13 @@ JOIN_CONTACTS = """
 """
 
 RESTORED_AT = "(SELECT counter_floor / 1e6::float8 FROM installation)"  # This is 0 without a restore.
-# This is true until a collar of the backup has reported both its active and its stored version.
-AWAITS_REPORT = f"""(
+# This is true for a collar of a restored backup, until it confirms a version from after the restore.
+IS_RESTORED = f"""(
     confirmed_version <= (SELECT version_floor FROM installation)
     AND (confirmed_version > 0 OR registered_at < {RESTORED_AT})
-    AND (reported_version IS NULL OR reported_stored_version IS NULL
+)"""
+AWAITS_REPORT = f"""(
+    {IS_RESTORED} AND (reported_version IS NULL OR reported_stored_version IS NULL
         OR least(reported_at, stored_reported_at) < {RESTORED_AT}) IS TRUE
 )"""
 UNKNOWN_VERSION = """CASE

@@ -12,6 +12,7 @@ from cuesta.domain.reverting import find_release_id, find_release_move
 from cuesta.domain.state import PlanState
 from cuesta.domain.timelines import get_due_move
 from cuesta.risk.warnings import Finding, Risk
+from cuesta.storage.collars.collar_states import IS_RESTORED
 from cuesta.storage.edits.edit_records import Edit
 from cuesta.storage.plans.holdings import fetch_holdings
 from cuesta.storage.plans.loading import load_plans
@@ -20,15 +21,15 @@ from cuesta.storage.ranches.transactions import LockedRanch
 # All of the ranch's collars are locked at once, because the release goes on to lock the active ones.
 _LOCK_COLLARS = "SELECT FROM collars WHERE ranch_id = $1 ORDER BY dev_eui FOR NO KEY UPDATE"
 
-_ASSIGN_RELEASE = """
+# A restore can have lost the fence of any collar that it brought back.
+_ASSIGN_RELEASE = f"""
     WITH released AS (
         UPDATE collars c SET desired_version = $2, revision = $3
-        WHERE ranch_id = $1 AND retired_at IS NOT NULL AND desired_version > 0
-        AND (dev_eui = $6 OR $6 IS NULL) AND NOT (
-            confirmed_version = desired_version AND EXISTS (
+        WHERE ranch_id = $1 AND retired_at IS NOT NULL AND (dev_eui = $6 OR $6 IS NULL) AND (
+            {IS_RESTORED} OR desired_version > 0 AND NOT (confirmed_version = desired_version AND EXISTS (
                 SELECT FROM versions v JOIN edits USING (edit_id)
                 WHERE v.ranch_id = $1 AND v.version = confirmed_version AND fence = ''
-            )
+            ))
         ) RETURNING dev_eui
     ), assigned AS (
         INSERT INTO versions (ranch_id, version, cohort_id, edit_id, assigned_at)
