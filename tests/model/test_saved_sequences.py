@@ -11,9 +11,7 @@ PATHS = sorted((Path(__file__).parent / "sequences").glob("*.jsonl"))
 
 
 @pytest.mark.parametrize("path", PATHS, ids=[path.stem for path in PATHS])
-async def test_saved_sequence_follows_the_model(request, tmp_path, path):
-    if path.name.startswith(("not-entered", "reused-collar")):
-        request.applymarker(pytest.mark.xfail(reason="The defect is open.", strict=True))
+async def test_saved_sequence_follows_the_model(tmp_path, path):
     async with start_backend(tmp_path) as backend:
         result = await backend.run_steps(parse_steps(path.read_text()))
     assert result.error is None, result.format_failure()

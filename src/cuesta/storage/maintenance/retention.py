@@ -20,12 +20,16 @@ VERSION_BATCH_SIZE = 200
 EVENT_BATCH_SIZE = 50_000
 
 # This selects the lowest version of each cohort that was due, or that a collar may have enforced, at the
-# cutoff.
+# cutoff. It also selects the ranges of versions that collars which have left can still hold. The warnings for
+# a collar that returns to service depend on those.
 _SELECT_THRESHOLDS = """
     SELECT cohort_id, least(
         min(greatest(first_version, confirmed)) FILTER (WHERE confirmed <= last_version AND NOT has_left),
         min(first_version) FILTER (WHERE started_at >= $2),
         (SELECT versions[1] FROM cohorts WHERE cohort_id = p.cohort_id)
+    ), array_agg(DISTINCT int8range(greatest(first_version, confirmed), last_version, '[]')) FILTER (
+        WHERE has_left AND greatest(first_version, confirmed) <= last_version
+            AND (confirmed > 0 OR EXISTS (SELECT FROM contacts WHERE dev_eui = p.dev_eui))
     ) FROM periods p, LATERAL (
         -- A handover can keep the fence of each version since `settled_version` open.
         SELECT least(
@@ -40,28 +44,26 @@ _SELECT_THRESHOLDS = """
     ) l WHERE ranch_id = $1 GROUP BY cohort_id
 """
 
-# The statement returns each version with the collars that still have it active, although they have left.
 _DELETE_VERSIONS = """
     WITH deleted AS (
         DELETE FROM versions WHERE cohort_id = $1 AND version = ANY (ARRAY(
             SELECT version FROM versions WHERE cohort_id = $1 AND (version < $2 OR $2 IS NULL)
+                AND (version::bigint <@ ANY ($4::int8range[])) IS NOT TRUE
             ORDER BY 1 LIMIT $3
         )) RETURNING *
     ), handovers AS (
         UPDATE edits e SET pruned_previous_fence = previous_fence FROM deleted d
         WHERE (e.edit_id, e.version) = (d.edit_id, d.version) AND previous_fence IS NOT NULL
     )
-    SELECT version, to_jsonb(deleted)::text AS fields, dev_euis FROM deleted LEFT JOIN (
-        SELECT confirmed_version AS version, array_agg(dev_eui) AS dev_euis FROM collars
-        WHERE dev_eui IN (SELECT dev_eui FROM periods WHERE cohort_id = $1) GROUP BY 1
-    ) AS holders USING (version)
+    SELECT version FROM deleted
 """
 
-# The warnings for a collar that returns to service depend on the fence that it has kept.
-_KEEP_ACTIVE_VERSION = """
-    INSERT INTO versions SELECT kept.* FROM unnest($2::text[]) AS dev_eui, jsonb_populate_record(
-        NULL::versions, $1::text::jsonb || jsonb_build_object('cohort_id', build_retired_cohort_id(dev_eui))
-    ) AS kept WHERE NOT EXISTS (SELECT FROM find_assignment(dev_eui, kept.version))
+# These are the expired receipts for the versions that are kept only because another collar can hold them.
+_DELETE_SHARED_RECEIPTS = """
+    DELETE FROM receipts r WHERE ranch_id = $1 AND version = ANY (ARRAY(
+        SELECT version FROM versions WHERE cohort_id = $2 AND (version < $3 OR $3 IS NULL)
+    )) AND version < (SELECT confirmed_version FROM collars WHERE dev_eui = r.dev_eui)
+        AND (SELECT cohort_id FROM find_assignment(r.dev_eui, r.version)) = $2
 """
 
 _DELETE_RECEIPTS = """
@@ -153,15 +155,18 @@ async def _prune_versions(database: Database, ranch_id: str, cutoff: float) -> N
         await ranch.connection.execute(query, ranch_id, cutoff)
     async with database.read(BULK_TIMEOUT_S) as connection:
         thresholds = await connection.fetch(_SELECT_THRESHOLDS, ranch_id, cutoff)
-    for cohort_id, threshold in thresholds:
+    for cohort_id, threshold, held_ranges in thresholds:
         count = VERSION_BATCH_SIZE
         while count == VERSION_BATCH_SIZE:
             async with database.write(BULK_TIMEOUT_S, priority="preemptible") as connection:
-                rows = await connection.fetch(_DELETE_VERSIONS, cohort_id, threshold, VERSION_BATCH_SIZE)
-                kept_rows = [row[1:] for row in rows if row["dev_euis"]]
-                await connection.executemany(_KEEP_ACTIVE_VERSION, kept_rows)
+                rows = await connection.fetch(
+                    _DELETE_VERSIONS, cohort_id, threshold, VERSION_BATCH_SIZE, held_ranges
+                )
                 await connection.execute(_DELETE_RECEIPTS, ranch_id, [row["version"] for row in rows])
             count = len(rows)
+        if held_ranges:
+            async with database.write(BULK_TIMEOUT_S, priority="preemptible") as connection:
+                await connection.execute(_DELETE_SHARED_RECEIPTS, ranch_id, cohort_id, threshold)
 
 
 async def _prune_edits(ranch: LockedRanch, cutoff: float) -> int:
