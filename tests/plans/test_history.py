@@ -43,10 +43,17 @@ async def transfer_collar(server, farmer, neighbour, dev_eui):
 
 async def test_a_receipt_names_the_animal_that_wore_the_collar_then(server, farmer, neighbour, collars):
     farmer.set_day(1)
+    neighbour.set_day(1)
     await farmer.send("PATCH", f"/collars/{collars[0]}", {"animal_id": "NZ-9"})
     await transfer_collar(server, farmer, neighbour, collars[1])
     [edit] = (await fetch_statement(farmer, edit_id=farmer.first_edit["id"]))["edits"]
-    assert [each["animal_id"] for each in edit["assignments"]] == ["NZ-0", "NZ-1", "NZ-2"]
+    assert [each["animal_id"] for each in edit["assignments"]] == ["NZ-0", "NZ-9", "NZ-1", "NZ-2"]
+    assert list_fences(farmer, {"edits": [edit]}, "possible_from", "possible_until") == {
+        ("NZ-0", "A", 0, 1),
+        ("NZ-9", "A", 1, None),
+        ("NZ-1", "A", 0, 1),
+        ("NZ-2", "A", 0, None),
+    }
 
     statement = await fetch_statement(farmer, dev_eui=collars[0], start=farmer.get_time(0.5))
     assert list_fences(farmer, statement, "due_from", "due_until") == {

@@ -60,7 +60,7 @@ async def test_a_reused_collar_has_the_release_that_it_received_while_retired(fa
     await farmer.post(f"/collars/{collars[1]}/replace", {"dev_eui": collars[0]})
     statement = await fetch_statement(farmer, dev_eui=collars[0])
     assert list_fences(farmer, statement, "due_from", "possible_from") == {
-        ("NZ-1", None, None, 1),
+        ("NZ-1", None, None, 2),
         ("NZ-1", "A", 2, 2),
     }
 

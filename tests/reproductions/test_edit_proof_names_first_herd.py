@@ -13,7 +13,7 @@ from tests.reproductions.support.proofs import get_statement, list_assignments
 from tests.reproductions.support.ranch_actions import register_animal
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -33,6 +33,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_edit_proof_names_first_herd(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

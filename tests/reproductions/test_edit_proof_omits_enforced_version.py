@@ -15,7 +15,7 @@ from tests.reproductions.support.proofs import get_statement
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock, build_rectangle
 from tests.reproductions.support.times import format_time, sleep_until
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -54,6 +54,5 @@ def find_violations(cluster):
         ranch.wait_until_ready()
 
 
-@mark_open_bug()
 def test_edit_proof_omits_enforced_version(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

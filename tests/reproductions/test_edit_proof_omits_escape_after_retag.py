@@ -11,7 +11,7 @@ from tests.reproductions.support.proofs import get_statement, list_assignments
 from tests.reproductions.support.ranch_actions import list_events
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock, get_center
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -45,6 +45,5 @@ def find_violations(cluster):
         yield f"the fence is still due, but the proof states {due_until=}"
 
 
-@mark_open_bug()
 def test_edit_proof_omits_escape_after_retag(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

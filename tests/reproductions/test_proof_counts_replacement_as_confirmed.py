@@ -11,7 +11,7 @@ import re
 
 from tests.reproductions.support.ranches import Animal, Ranch
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -35,6 +35,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_proof_counts_replacement_as_confirmed(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -16,7 +16,7 @@ import time
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
 from tests.reproductions.support.times import format_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -50,6 +50,5 @@ def find_violations(cluster):
             yield f"GET {path} of ranch B's herd names ranch A's release edit {release_id}"
 
 
-@mark_open_bug()
 def test_proof_fails_after_transfer(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -21,7 +21,6 @@ from tests.reproductions.support.violations import (
     IS_CONTROL,
     assert_no_violations,
     mark_long_running,
-    mark_open_bug,
 )
 
 
@@ -52,7 +51,6 @@ def find_violations(cluster, is_control=IS_CONTROL):
         )
 
 
-@mark_open_bug()
 @mark_long_running
 def test_regrouping_hides_silence_in_proof(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

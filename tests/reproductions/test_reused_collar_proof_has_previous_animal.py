@@ -17,7 +17,7 @@ from tests.reproductions.support.ranches import Animal, Ranch
 from tests.reproductions.support.responses import select_fields
 from tests.reproductions.support.shapes import build_paddock, get_center
 from tests.reproductions.support.times import format_time, parse_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -56,6 +56,5 @@ def find_violations(cluster):
             )
 
 
-@mark_open_bug()
 def test_reused_collar_proof_has_previous_animal(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -13,7 +13,7 @@ from tests.reproductions.support.proofs import get_statement
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock, convert_geometry, convert_rings, get_center
 from tests.reproductions.support.times import format_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -47,6 +47,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_straggler_proof_omits_open_fence(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -4,7 +4,14 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal, NamedTuple
 
+from cuesta.domain.ear_tags import normalize_ear_tag
+
 EndReason = Literal["regrouped", "retagged", "retired", "replaced", "transferred"]
+
+
+class Span(NamedTuple):
+    start: float
+    end: float
 
 
 class Membership(NamedTuple):
@@ -26,6 +33,17 @@ class Period(NamedTuple):
     herd_id: str | None
     end_reason: EndReason | None  # This is None if only the cohort changed.
     memberships: tuple[Membership, ...]
+    # The collar's next period, in any ranch, starts at this time. Until then it can be on this animal.
+    reassigned_at: float
+    animal_span: Span  # This includes the adjacent periods in which the collar was on the same animal.
+
+    @property
+    def is_retired(self) -> bool:
+        return self.end_reason in ("retired", "replaced")
+
+    @property
+    def has_left_service(self) -> bool:
+        return self.is_retired or self.end_reason == "transferred"
 
     @property
     def started_at(self) -> float:
@@ -64,17 +82,43 @@ class Interval(NamedTuple):
         return self.withdrawn_at < math.inf and not self.is_reissued and start <= self.due_from <= end
 
 
-def merge_periods(periods: Iterable[Period], ignored_reasons: Sequence[EndReason] = ()) -> list[Period]:
-    """Join each period that ended without a reason with the next. `periods` are in order for each collar."""
+def merge_periods(periods: Iterable[Period]) -> list[Period]:
+    """Join each period that ended without a reason with the next, and extend each `animal_span`.
+
+    `periods` are in order for each collar.
+    """
     merged: list[Period] = []
     for period in periods:
-        last = merged[-1] if merged else None
-        if last and last.dev_eui == period.dev_eui and last.end_reason in (None, *ignored_reasons):
-            memberships = last.memberships + period.memberships
-            merged[-1] = last._replace(end_reason=period.end_reason, memberships=memberships)
-        else:
-            merged.append(period)
+        if merged and (last := merged[-1]).dev_eui == period.dev_eui and not last.has_left_service:
+            if _has_same_ear_tag(last, period):
+                period = period._replace(animal_span=Span(last.animal_span.start, period.ended_at))
+            if last.end_reason is None:
+                period = period._replace(memberships=merged.pop().memberships + period.memberships)
+        merged.append(period)
+    for index in reversed(range(len(merged) - 1)):
+        period, later = merged[index : index + 2]
+        # Entering an ear tag ends nothing, but does not show that the animal wore the collar before.
+        is_same_animal = period.animal_id is None or _has_same_ear_tag(period, later)
+        if period.dev_eui == later.dev_eui and not period.has_left_service and is_same_animal:
+            merged[index] = period._replace(animal_span=Span(period.animal_span.start, later.animal_span.end))
     return merged
+
+
+def _has_same_ear_tag(first: Period, second: Period) -> bool:
+    return normalize_ear_tag(first.animal_id or "") == normalize_ear_tag(second.animal_id or "")
+
+
+def list_release_intervals(period: Period, retired_versions: Iterable[CohortVersion]) -> dict[int, Interval]:
+    """Return the interval of each release that was assigned during the retirement that follows `period`."""
+    intervals = {}
+    due_until = period.reassigned_at
+    for version, edit_id, _, assigned_at, withdrawn_at in sorted(retired_versions, reverse=True):
+        if version > period.memberships[-1].last_version and assigned_at <= due_until:
+            intervals[version] = Interval(
+                version, edit_id, None, assigned_at, min(due_until, withdrawn_at), assigned_at=assigned_at
+            )
+            due_until = assigned_at
+    return intervals
 
 
 def list_intervals(

@@ -80,12 +80,11 @@ class ProofEdit(ResponseModel):
 
     @property
     def collar_count(self) -> int:
-        """Return the number of collars. A collar and its replacement count as one."""
-        return len({each.animal_id or each.dev_eui for each in self.assignments})
+        return len({each.dev_eui for each in self.assignments})
 
     @property
     def confirmed_count(self) -> int:
-        return len({each.animal_id or each.dev_eui for each in self.assignments if each.is_confirmed})
+        return len({each.dev_eui for each in self.assignments if each.is_confirmed})
 
 
 class ProofPeriod(ResponseModel):
@@ -168,10 +167,15 @@ class Statement(ResponseModel):
     def list_uncertain_edits(self) -> list[tuple[ProofEdit, list[ProofAssignment]]]:
         """Return what collars can have enforced although it was withdrawn, or not confirmed by `end`."""
         end = self.end or self.issued_at
+        confirmed_versions = {
+            (assignment.dev_eui, assignment.version)
+            for edit in self.edits
+            for assignment in edit.assignments
+            if any(each.kind == "confirmed" and each.received_at <= end for each in assignment.receipts)
+        }
 
         def is_uncertain(assignment: ProofAssignment) -> bool:
-            receipts = assignment.receipts
-            is_confirmed = any(each.kind == "confirmed" and each.received_at <= end for each in receipts)
+            is_confirmed = (assignment.dev_eui, assignment.version) in confirmed_versions
             return bool(assignment.possible_from and (assignment.withdrawn_at or not is_confirmed))
 
         pairs = ((edit, list(filter(is_uncertain, edit.assignments))) for edit in self.edits)

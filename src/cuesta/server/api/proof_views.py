@@ -1,5 +1,6 @@
 """Converts stored evidence to the statement of a proof."""
 
+import math
 from collections import defaultdict
 from collections.abc import Sequence
 from typing import Any
@@ -87,9 +88,9 @@ def _describe_features(features: Sequence[FeatureRecord], evidence: Evidence) ->
 
 
 def _describe_assignment(assignment: AssignmentEvidence, now: float) -> dict[str, Any]:
-    period, interval = assignment.period, assignment.interval
+    period, interval, span = assignment.period, assignment.interval, assignment.possible_span
     was_due = interval.was_due(0, now)
-    has_left = not was_due and period.end_reason in ("retired", "replaced", "transferred")
+    has_left = not was_due and period.has_left_service
     withdrawn_at = min(interval.withdrawn_at, period.ended_at) if has_left else interval.withdrawn_at
     return {
         "dev_eui": period.dev_eui,
@@ -101,8 +102,8 @@ def _describe_assignment(assignment: AssignmentEvidence, now: float) -> dict[str
         "due_until": _omit_future(interval.due_until, now) if was_due else None,
         "withdrawn_at": _omit_future(withdrawn_at, now),
         "replaced_at": assignment.replaced_at,
-        "possible_from": assignment.possible_from,
-        "possible_until": None if assignment.possible_from is None else assignment.replaced_at,
+        "possible_from": span and span.start,
+        "possible_until": span.end if span and span.end < math.inf else None,
         "receipts": [_describe_receipt(receipt, assignment.handover) for receipt in assignment.receipts],
     }
 

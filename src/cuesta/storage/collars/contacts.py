@@ -102,6 +102,7 @@ _UPSERT_CONTACTS = f"""
                 ELSE coalesce(excluded.handover, stored.handover)
             END,
             settled_version = coalesce(excluded.settled_version, stored.settled_version),
+            previous_settled_version = stored.settled_version,
             straggling_at = CASE
                 WHEN stored.handover = {HandoverState.STRAGGLING} THEN stored.straggling_at
                 ELSE excluded.straggling_at
@@ -111,8 +112,12 @@ _UPSERT_CONTACTS = f"""
         WHERE excluded.seen_at > stored.seen_at
             AND (position(excluded.uplink_fingerprint IN stored.uplink_order) > 0) IS NOT TRUE
         RETURNING dev_eui, seen_at, previous_seen_at, longitude, latitude,
+            nullif(settled_version, previous_settled_version) AS new_settled_version,
             straggling_at = seen_at AS is_new_straggler, containment = {Containment.ESCAPED} AS is_escaped,
             {HAS_UNFENCED_CHANGE} OR {AWAITS_UNFENCED_CHECK} AS has_unfenced_change
+    ), settled AS (
+        INSERT INTO settled_versions SELECT dev_eui, new_settled_version, seen_at FROM written
+        WHERE new_settled_version IS NOT NULL ON CONFLICT DO NOTHING
     ), silences AS (
         INSERT INTO incidents (dev_eui, kind, started_at, ended_at)
         SELECT dev_eui, 'silent', started_at, seen_at FROM written w, coalesce(

@@ -1,14 +1,9 @@
 """Reads the periods in which collars were on an animal and in a herd."""
 
-from collections.abc import Sequence
+from asyncpg import Record
 
 from cuesta.domain.ear_tags import normalize_ear_tag
-from cuesta.domain.history import (
-    EndReason,
-    Membership,
-    Period,
-    merge_periods,
-)
+from cuesta.domain.history import Membership, Period, Span, merge_periods
 from cuesta.storage.errors import NotFoundError
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
@@ -34,13 +29,13 @@ async def find_periods(
     return [period for period in periods if period.herd_id == herd_id or period.herd_key == herd_key]
 
 
-async def fetch_periods(
-    ranch: RanchSnapshot, condition: str, *arguments: object, ignored_reasons: Sequence[EndReason] = ()
-) -> list[Period]:
+async def fetch_periods(ranch: RanchSnapshot, condition: str, *arguments: object) -> list[Period]:
     """Return the ranch's periods of each collar that has one that meets `condition`."""
     rows = await ranch.connection.fetch(
         f"""
-        SELECT dev_eui, animal_id, herd_key, herd_id, end_reason, {", ".join(Membership._fields)} FROM periods
+        SELECT dev_eui, animal_id, herd_key, herd_id, end_reason, {", ".join(Membership._fields)}, coalesce(
+            (SELECT started_at FROM periods WHERE dev_eui = p.dev_eui AND index = p.index + 1), 'Infinity'
+        ) FROM periods p
         WHERE dev_eui = ANY (ARRAY(SELECT dev_eui FROM periods WHERE ranch_id = $1 AND {condition}))
             AND ranch_id || '' = $1  -- Only the index on dev_eui is selective.
         ORDER BY dev_eui, index
@@ -48,4 +43,10 @@ async def fetch_periods(
         ranch.ranch_id,
         *arguments,
     )
-    return merge_periods((Period._make([*row[:5], (Membership(*row[5:]),)]) for row in rows), ignored_reasons)
+    return merge_periods(map(_parse_period, rows))
+
+
+def _parse_period(row: Record) -> Period:
+    membership = Membership(*row[5:-1])
+    span = Span(membership.started_at, membership.ended_at)
+    return Period._make([*row[:5], (membership,), max(row[-1], span.end), span])

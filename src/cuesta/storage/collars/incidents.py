@@ -3,7 +3,6 @@
 from collections.abc import Collection
 from typing import Literal, NamedTuple
 
-from cuesta.domain.history import Period
 from cuesta.domain.status import SILENCE_S
 from cuesta.protocol.report import Containment
 from cuesta.storage.collars.collar_states import REPORTED_CONTAINMENT
@@ -43,16 +42,6 @@ class Incident(NamedTuple):
     end_position: list[int] | None
     end_containment: int | None
     is_uncertain: bool
-
-    def clip_to_period(self, period: Period) -> "Incident | None":
-        """Return the part within `period`, if any, without the positions that are from outside it."""
-        part = self
-        if part.started_at < period.started_at:
-            part = part._replace(started_at=period.started_at, position=None)
-        if part.ended_at > period.ended_at:
-            part = part._replace(ended_at=period.ended_at, end_position=None, end_containment=None)
-        min_duration_s = SILENCE_S if self.kind == "silent" else 0
-        return part if part is self or part.ended_at - part.started_at > min_duration_s else None
 
 
 async def update_unfenced_periods(connection: Connection, dev_euis: Collection[str]) -> None:

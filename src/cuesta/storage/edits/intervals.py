@@ -1,60 +1,122 @@
-"""Reads when each version was due for a collar, and from when the collar can have enforced it."""
+"""Reads when each version was due for a collar, and when the collar can have enforced it."""
 
 import math
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from functools import cache
-from itertools import pairwise
 from operator import attrgetter
 
-from cuesta.domain.enforcement import find_earliest_activations
-from cuesta.domain.history import CohortVersion, Interval, Membership, Period, list_intervals
+from cuesta.domain.enforcement import find_earliest_activations, find_latest_deactivations
+from cuesta.domain.history import (
+    CohortVersion,
+    Interval,
+    Membership,
+    Period,
+    Span,
+    list_intervals,
+    list_release_intervals,
+)
 from cuesta.protocol.fence import MAX_VERSION
-from cuesta.storage.collars.history import fetch_periods
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.connection.threads import compute_in_transaction
 from cuesta.storage.errors import InvalidInputError
+from cuesta.storage.plans.versions import fetch_version_fences
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
 MAX_ENTRY_COUNT = 50_000  # This limits a proof's assignments, and separately its incidents.
-_MAX_RECEIPTS_PER_ENTRY = 4
+_MAX_REPORTS_PER_ENTRY = 8
 _MAX_VERSIONS_PER_ENTRY = 200  # Most versions of a plan that is often reissued are ruled out quickly.
+# Without a report of closed fences, a handover is traced back through this many confirmed versions.
+_MAX_LOOKBACK_COUNT = 32
 
-# This selects each collar's receipts from its confirmed version at $4 until its end, and its next
-# confirmation.
-_SELECT_RECEIPT_TIMES = """
-    SELECT dev_eui, r.version, kind = 'confirmed', received_at
-    FROM unnest($2::text[], $3::float8[]) AS c (dev_eui, ended_at), LATERAL (
-        SELECT coalesce(max(version), 0) AS first_version FROM receipts
-        WHERE dev_eui = c.dev_eui AND kind = 'confirmed' AND received_at <= $4
-    ) AS confirmed, LATERAL (
-        SELECT version, kind, received_at, ranch_id FROM receipts
-        WHERE dev_eui = c.dev_eui AND version >= first_version AND received_at <= ended_at
-        UNION ALL (
-            SELECT version, kind, received_at, ranch_id FROM receipts
-            WHERE dev_eui = c.dev_eui AND version >= first_version AND received_at > ended_at
-                AND kind = 'confirmed' ORDER BY version LIMIT 1
-        )
-    ) r WHERE ranch_id || '' = $1 LIMIT $5
+# This selects the lowest version that each collar can have had active or open at $3, and the times of its
+# next $4 confirmations after its end.
+_SELECT_BOUNDS = f"""
+    SELECT dev_eui, CASE
+        WHEN has_handover OR settled_version >= oldest_version
+            THEN least(coalesce(settled_version, oldest_version), confirmed_version)
+        ELSE coalesce(confirmed_version, 0)
+    END, ARRAY(
+        SELECT received_at FROM receipts WHERE dev_eui = c.dev_eui AND kind = 'confirmed'
+            AND version > coalesce(confirmed_version, 0) AND received_at > ended_at ORDER BY version LIMIT $4
+    ) FROM unnest($1::text[], $2::float8[]) AS c (dev_eui, ended_at), LATERAL (
+        SELECT max(version) AS settled_version FROM settled_versions
+        WHERE dev_eui = c.dev_eui AND reported_at <= $3
+    ) AS settled, LATERAL (
+        SELECT CASE WHEN count(*) = {_MAX_LOOKBACK_COUNT} THEN min(version) WHEN count(*) > 0 THEN 0 END
+                AS oldest_version,
+            max(version) AS confirmed_version, bool_or(has_handover) AS has_handover
+        FROM (
+            SELECT version, has_handover FROM receipts
+            WHERE dev_eui = c.dev_eui AND kind = 'confirmed' AND received_at <= $3
+            ORDER BY version DESC LIMIT {_MAX_LOOKBACK_COUNT}
+        ) AS latest
+    ) AS confirmed
 """
 
-IntervalLookup = Callable[[tuple[Membership, ...]], dict[int, Interval]]
+# A receipt for another ranch is included, because it ends the fences of this one.
+_SELECT_REPORT_TIMES = """
+    SELECT dev_eui, r.*
+    FROM unnest($1::text[], $2::integer[], $3::float8[]) AS c (dev_eui, first_version, ended_at), LATERAL (
+        SELECT version, kind, received_at, has_handover FROM receipts
+        WHERE dev_eui = c.dev_eui AND version >= first_version AND received_at <= ended_at
+        UNION ALL
+        SELECT version, 'settled', reported_at, false FROM settled_versions
+        WHERE dev_eui = c.dev_eui AND version >= first_version AND reported_at <= ended_at
+    ) r LIMIT $4
+"""
+
+
+class IntervalLookup:
+    """Caches the intervals of memberships, because most collars of a herd have the same ones."""
+
+    def __init__(
+        self, versions: Mapping[str, list[CohortVersion]], retired_cohort_ids: Mapping[str, str]
+    ) -> None:
+        self._versions = versions
+        self._retired_cohort_ids = retired_cohort_ids
+        self.get_intervals = cache(lambda memberships: list_intervals(memberships, versions))
+
+    def list_retired_memberships(self, dev_eui: str) -> tuple[Membership, ...]:
+        cohort_id = self._retired_cohort_ids.get(dev_eui)
+        return (Membership(cohort_id, 0, MAX_VERSION, 0, math.inf),) if cohort_id else ()
+
+    def list_with_releases(self, period: Period) -> dict[int, Interval]:
+        """Return the intervals of `period` and of the retirement that follows it, if any."""
+        intervals = self.get_intervals(period.memberships)
+        if not period.is_retired:
+            return intervals
+        versions = self._versions.get(self._retired_cohort_ids[period.dev_eui], ())
+        return intervals | list_release_intervals(period, versions)
 
 
 @dataclass(slots=True)
 class CollarHistory:
     """One collar in a ranch, on any animal and in any herd. The keys are versions."""
 
+    first_version: int
+    loaded_until: float
     confirmed_times: dict[int, float] = field(default_factory=dict)
     stored_times: dict[int, float] = field(default_factory=dict)
-    # These are the earliest possible activation times.
-    activation_times: dict[int, float] = field(default_factory=dict)
+    settled_times: dict[int, float] = field(default_factory=dict)
+    handover_versions: set[int] = field(default_factory=set)
     intervals: dict[int, Interval] = field(default_factory=dict)
+    # These are the earliest possible activation times, and the latest possible deactivation times.
+    activation_times: dict[int, float] = field(default_factory=dict)
+    deactivation_times: dict[int, float] = field(default_factory=dict)
 
-    def get_confirmed_version(self, time: float) -> int:
-        return max((version for version, each in self.confirmed_times.items() if each <= time), default=0)
+    def list_possible_spans(self, period: Period, end: float) -> dict[int, Span]:
+        """Return when each version that can have activated by `end` can have been enforced in `period`."""
+        spans = {}
+        for version, activated_at in self.activation_times.items():
+            deactivated_at = self.deactivation_times.get(version, math.inf)
+            has_ended_before = activated_at < period.started_at and deactivated_at <= period.started_at
+            if activated_at <= min(end, period.reassigned_at) and not has_ended_before:
+                start = max(activated_at, period.started_at)
+                spans[version] = Span(start, max(start, min(deactivated_at, period.reassigned_at)))
+        return spans
 
 
 def check_entry_count(entry_count: int) -> None:
@@ -67,71 +129,104 @@ def check_entry_count(entry_count: int) -> None:
 
 
 async def fetch_histories(
-    ranch: RanchSnapshot, start: float, end_times: Mapping[str, float]
-) -> tuple[dict[str, CollarHistory], IntervalLookup]:
-    """Return the history of each collar in `end_times` from `start`, and the lookup of their intervals."""
-    histories = {dev_eui: CollarHistory() for dev_eui in end_times}
-    rows = await ranch.connection.fetch(
-        _SELECT_RECEIPT_TIMES,
-        ranch.ranch_id,
-        list(end_times),
-        list(end_times.values()),
-        start,
-        _MAX_RECEIPTS_PER_ENTRY * (MAX_ENTRY_COUNT + 1),
-    )
-    check_entry_count(len(rows) // _MAX_RECEIPTS_PER_ENTRY)
-    async for batch in iterate_batches(rows):
-        for dev_eui, version, is_confirmed, received_at in batch:
-            history = histories[dev_eui]
-            (history.confirmed_times if is_confirmed else history.stored_times)[version] = received_at
+    ranch: RanchSnapshot, periods: Collection[Period], start: float, end_times: Mapping[str, float]
+) -> dict[str, CollarHistory]:
+    """Return the history of each collar in `end_times` from `start`. `periods` are all of these collars.
 
-    periods = await fetch_periods(ranch, "dev_eui = ANY ($2)", list(end_times))
-    periods = await _add_retirements(ranch, periods)
-    memberships: defaultdict[str, tuple[Membership, ...]] = defaultdict(tuple)
+    A history continues past its end time until the versions that can be enforced then are deactivated.
+    """
+    histories: dict[str, CollarHistory] = {}
+    lookahead_count = 2
+    while end_times:
+        rows = await ranch.connection.fetch(
+            _SELECT_BOUNDS, list(end_times), list(end_times.values()), start, lookahead_count
+        )
+        loaded = {
+            dev_eui: CollarHistory(version, max(times) if len(times) == lookahead_count else math.inf)
+            for dev_eui, version, times in rows
+        }
+        await _add_report_times(ranch, loaded)
+        await _add_activation_times(
+            ranch, loaded, [each for each in periods if each.dev_eui in loaded], start
+        )
+        await _add_deactivation_times(ranch, loaded.values())
+        histories |= loaded
+        end_times = {
+            dev_eui: end_times[dev_eui]
+            for dev_eui, history in loaded.items()
+            if history.loaded_until < math.inf
+            for version in history.activation_times.keys() - history.deactivation_times.keys()
+            if history.activation_times[version] <= end_times[dev_eui]
+        }
+        lookahead_count *= 4
+    return histories
+
+
+async def _add_report_times(ranch: RanchSnapshot, histories: Mapping[str, CollarHistory]) -> None:
+    rows = await ranch.connection.fetch(
+        _SELECT_REPORT_TIMES,
+        list(histories),
+        [each.first_version for each in histories.values()],
+        [each.loaded_until for each in histories.values()],
+        _MAX_REPORTS_PER_ENTRY * (MAX_ENTRY_COUNT + 1),
+    )
+    check_entry_count(len(rows) // _MAX_REPORTS_PER_ENTRY)
+    async for batch in iterate_batches(rows):
+        for dev_eui, version, kind, time, has_handover in batch:
+            history = histories[dev_eui]
+            if kind == "confirmed":
+                history.confirmed_times[version] = time
+                if has_handover:
+                    history.handover_versions.add(version)
+            else:
+                (history.stored_times if kind == "stored" else history.settled_times)[version] = time
+
+
+async def _add_activation_times(
+    ranch: RanchSnapshot, histories: Mapping[str, CollarHistory], periods: Collection[Period], start: float
+) -> None:
+    lookup = await load_intervals(
+        ranch,
+        periods,
+        {version for each in histories.values() for version in (*each.confirmed_times, *each.stored_times)},
+        start,
+        min(ranch.plan_time, max(each.loaded_until for each in histories.values())),
+        min(each.first_version for each in histories.values()),
+    )
+    memberships = {dev_eui: lookup.list_retired_memberships(dev_eui) for dev_eui in histories}
     for period in periods:
         memberships[period.dev_eui] += period.memberships
-    first_versions = {dev_eui: each.get_confirmed_version(start) for dev_eui, each in histories.items()}
-    end = max(end_times.values(), default=start)
-    get_intervals = await load_intervals(
-        ranch, periods, {row["version"] for row in rows}, start, end, min(first_versions.values(), default=0)
-    )
+    sort_intervals = cache(lambda key: sorted(lookup.get_intervals(key).values()))
 
-    @cache
-    def sort_intervals(collar_memberships: tuple[Membership, ...]) -> list[Interval]:
-        return sorted(each for each in get_intervals(collar_memberships).values() if each.assigned_at <= end)
-
-    def add_activation_times() -> None:
+    def add_times() -> None:
         version_count = 0
         for dev_eui, history in histories.items():
-            history.intervals = get_intervals(memberships[dev_eui])
+            history.intervals = lookup.get_intervals(memberships[dev_eui])
             intervals = sort_intervals(memberships[dev_eui])
-            intervals = intervals[
-                bisect_left(intervals, first_versions[dev_eui], key=attrgetter("version")) :
-            ]
+            first_index = bisect_left(intervals, history.first_version, key=attrgetter("version"))
+            end = min(history.loaded_until, ranch.plan_time)
+            intervals = [each for each in intervals[first_index:] if each.assigned_at <= end]
             version_count += len(intervals)
             check_entry_count(version_count // _MAX_VERSIONS_PER_ENTRY)
             times = find_earliest_activations(intervals, history.confirmed_times, history.stored_times)
-            history.activation_times = {
-                key: time for key, time in times.items() if time <= end_times[dev_eui]
-            }
+            history.activation_times = {version: time for version, time in times.items() if time <= end}
 
-    await compute_in_transaction(ranch.connection, add_activation_times)
-    return histories, get_intervals
+    await compute_in_transaction(ranch.connection, add_times)
 
 
-async def _add_retirements(ranch: RanchSnapshot, periods: list[Period]) -> list[Period]:
-    """Prepend a period with the releases that each reused collar can have received while it was retired."""
-    reused_dev_euis = {
-        earlier.dev_eui
-        for earlier, later in pairwise(periods)
-        if earlier.dev_eui == later.dev_eui and earlier.end_reason in ("retired", "replaced")
-    }
-    query = "SELECT dev_eui, build_retired_cohort_id(dev_eui) FROM unnest($1::text[]) AS dev_eui"
-    retirements = [
-        Period(dev_eui, None, None, None, None, (Membership(cohort_id, 0, MAX_VERSION, 0, math.inf),))
-        for dev_eui, cohort_id in await ranch.connection.fetch(query, reused_dev_euis)
-    ]
-    return retirements + periods
+async def _add_deactivation_times(ranch: RanchSnapshot, histories: Collection[CollarHistory]) -> None:
+    fences = await fetch_version_fences(
+        ranch, {version for each in histories for version in each.activation_times}
+    )
+
+    def add_times() -> None:
+        for each in histories:
+            possible_versions = {version: fences[version] for version in each.activation_times}
+            each.deactivation_times = find_latest_deactivations(
+                possible_versions, each.confirmed_times, each.handover_versions, each.settled_times
+            )
+
+    await compute_in_transaction(ranch.connection, add_times)
 
 
 async def load_intervals(
@@ -142,26 +237,34 @@ async def load_intervals(
     end: float = 0,
     first_version: float = math.inf,
 ) -> IntervalLookup:
-    """Return a cached function, because most collars of a herd have the same memberships.
+    """Return the lookup for `periods` and the retirements that follow them.
 
     Of the withdrawn versions, it knows `required_versions`, those timed between `start` and `end`, and those
     from `first_version` that are timed before `start`.
     """
+    query = "SELECT dev_eui, build_retired_cohort_id(dev_eui) FROM unnest($1::text[]) AS dev_eui"
+    rows = await ranch.connection.fetch(query, {each.dev_eui for each in periods if each.is_retired})
+    retired_cohort_ids = {row[0]: row[1] for row in rows}
+    # A collar's retired cohort has the same id in every ranch.
     rows = await ranch.connection.fetch(
         f"""
-        SELECT cohort_id, {", ".join(CohortVersion._fields)} FROM versions WHERE cohort_id = ANY ($1) AND (
+        SELECT cohort_id, {", ".join(CohortVersion._fields)} FROM versions
+        WHERE cohort_id = ANY ($1) AND ranch_id || '' = $6 AND (
             withdrawn_at = 'Infinity' OR version = ANY ($2)
             OR (activate_at::float8 <= $4 AND (activate_at::float8 >= $3 OR version >= $5::float8))
         )
         """,
-        {membership.cohort_id for period in periods for membership in period.memberships},
+        {each.cohort_id for period in periods for each in period.memberships}.union(
+            retired_cohort_ids.values()
+        ),
         required_versions,
         start,
         end,
         first_version,
+        ranch.ranch_id,
     )
     versions = defaultdict(list)
     async for batch in iterate_batches(rows):
         for cohort_id, *values in batch:
             versions[cohort_id].append(CohortVersion(*values))
-    return cache(lambda memberships: list_intervals(memberships, versions))
+    return IntervalLookup(versions, retired_cohort_ids)

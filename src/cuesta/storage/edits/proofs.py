@@ -8,17 +8,20 @@ from functools import cache
 from typing import NamedTuple
 
 from cuesta.domain.handovers import Handover
-from cuesta.domain.history import (
-    Interval,
-    Period,
-)
+from cuesta.domain.history import Interval, Period, Span
 from cuesta.storage.collars.history import fetch_periods
-from cuesta.storage.collars.incidents import Incident, fetch_incidents
+from cuesta.storage.collars.incidents import Incident
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.connection.threads import compute_in_transaction
 from cuesta.storage.edits.edit_records import Edit, fetch_edit, fetch_edits
-from cuesta.storage.edits.intervals import MAX_ENTRY_COUNT, check_entry_count, fetch_histories, load_intervals
+from cuesta.storage.edits.intervals import (
+    CollarHistory,
+    check_entry_count,
+    fetch_histories,
+    load_intervals,
+)
 from cuesta.storage.edits.progress import fetch_assignment_groups
+from cuesta.storage.edits.proof_incidents import fetch_period_incidents
 from cuesta.storage.plans.versions import fetch_version_fences
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
@@ -32,6 +35,25 @@ _SELECT_RECEIPTS = """
         WHERE dev_eui = a.dev_eui AND version > a.version AND kind = 'confirmed' ORDER BY version LIMIT 1
     ) FROM unnest($2::text[], $3::integer[]) WITH ORDINALITY AS a (dev_eui, version, index) ORDER BY index
 """
+
+# A collar whose clock is ahead confirms the versions $2, or those of later moves, before their time $3.
+_SELECT_FIRST_CONFIRMATION = """
+    SELECT min(received_at) FROM receipts WHERE ranch_id = $1 AND version = ANY ($2 || ARRAY(
+        SELECT DISTINCT version FROM versions WHERE ranch_id = $1 AND version > ($2::integer[])[1]
+            AND $3::float8 BETWEEN assigned_at AND activate_at
+    )) AND kind = 'confirmed'
+"""
+
+_HAS_EDIT = """(
+    dev_eui = ANY ($2)
+    OR build_retired_cohort_id(dev_eui) IN (SELECT cohort_id FROM versions WHERE edit_id = $3)
+)"""
+
+
+class _Entry(NamedTuple):
+    period: Period
+    interval: Interval
+    possible_span: Span | None
 
 
 class ReceiptEvidence(NamedTuple):
@@ -48,11 +70,10 @@ class ReceiptEvidence(NamedTuple):
 class AssignmentEvidence:
     period: Period
     interval: Interval
+    possible_span: Span | None  # The collar can have enforced the version during this part of the period.
     receipts: list[ReceiptEvidence]
     replaced_at: float | None
     handover: Handover
-    # This is the earliest time at which the collar can have activated the version.
-    possible_from: float | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,126 +89,165 @@ async def fetch_period_evidence(
 ) -> Evidence:
     """Return what was due, stored, cancelled or possibly enforced in `periods` from `start` to `end`."""
     periods = [each for each in periods if each.started_at <= end and each.ended_at > start]
-    histories, get_intervals = await fetch_histories(ranch, start, {each.dev_eui: end for each in periods})
-    selected: list[tuple[Period, Interval]] = []
+    end_times = {each.dev_eui: end for each in periods}
+    all_periods = await fetch_periods(ranch, "dev_eui = ANY ($2)", list(end_times))
+    histories = await fetch_histories(ranch, all_periods, start, end_times)
+    known_versions = {
+        version for each in histories.values() for version in (*each.activation_times, *each.stored_times)
+    }
+    lookup = await load_intervals(ranch, periods, known_versions, start, end)
+    entries: list[_Entry] = []
     select_scheduled = cache(
         lambda memberships: {
-            version: each
-            for version, each in get_intervals(memberships).items()
+            version
+            for version, each in lookup.get_intervals(memberships).items()
             if each.was_due(start, end) or each.was_cancelled(start, min(end, memberships[-1].ended_at))
         }
     )
 
-    def select_intervals() -> None:
+    def select_entries() -> None:
         for period in periods:
             first, last = max(start, period.started_at), min(end, period.ended_at)
             history = histories[period.dev_eui]
-            own_intervals = get_intervals(period.memberships)
-            confirmed_version = history.get_confirmed_version(first)
+            spans = history.list_possible_spans(period, end)
             versions = {version for version, time in history.stored_times.items() if first <= time <= last}
             versions.update(
-                version
-                for version, time in history.activation_times.items()
-                if version >= confirmed_version and time <= last
+                version for version, span in spans.items() if span.start <= last and span.end > first
             )
-            intervals = dict(select_scheduled(period.memberships))
-            for version in versions & history.intervals.keys():
-                if version in own_intervals:
-                    intervals[version] = own_intervals[version]
-                elif (earlier := history.intervals[version]).assigned_at < period.ended_at:
-                    intervals[version] = earlier._replace(due_from=math.inf)
-            selected.extend((period, interval) for _, interval in sorted(intervals.items()))
-            check_entry_count(len(selected))
+            versions.update(select_scheduled(period.memberships))
+            entries.extend(
+                _list_entries(period, versions, lookup.get_intervals(period.memberships), history, spans)
+            )
+            check_entry_count(len(entries))
 
-    await compute_in_transaction(ranch.connection, select_intervals)
-    assignments = await _add_receipts(ranch, selected)
-    for each in assignments:
-        each.receipts = [receipt for receipt in each.receipts if receipt.received_at <= each.period.ended_at]
-        each.possible_from = histories[each.period.dev_eui].activation_times.get(each.interval.version)
-    edits = await fetch_edits(ranch, {interval.edit_id for _, interval in selected})
+    await compute_in_transaction(ranch.connection, select_entries)
+    edits = await fetch_edits(ranch, {each.interval.edit_id for each in entries})
     return Evidence(
         periods,
         sorted(edits.values(), key=lambda edit: (edit.version, edit.is_copy)),
-        assignments,
-        await _fetch_incidents(ranch, dict.fromkeys(periods, (start, end))),
+        await _add_receipts(ranch, entries),
+        await fetch_period_incidents(ranch, dict.fromkeys(periods, Span(start, end))),
     )
 
 
 async def fetch_edit_evidence(ranch: RanchSnapshot, edit_id: str) -> Evidence:
-    """Return, for each collar of an edit, the version that counts for its progress and any that was due."""
+    """Return an edit's versions in each period in which they were due or possibly enforced.
+
+    Any other version that has a receipt, or counts for the edit's progress, is stated in its last period.
+    """
     edit = await fetch_edit(ranch, edit_id)
-    groups = await fetch_assignment_groups(ranch, [edit_id], with_dev_euis=True)
-    versions = {dev_eui: group.version for group in groups for dev_eui in group.dev_euis}
-    periods = await fetch_periods(ranch, "dev_eui = ANY ($2)", list(versions), ignored_reasons=["regrouped"])
+    now = ranch.plan_time
     query = "SELECT ARRAY(SELECT DISTINCT version FROM versions WHERE edit_id = $1 ORDER BY 1)"
     edit_versions = await ranch.connection.fetchval(query, edit_id)
-    get_intervals = await load_intervals(ranch, periods, edit_versions)
-    selected = [
-        (period, interval._replace(edit_id=edit_id))
-        for period in periods
-        for interval in filter(None, map(get_intervals(period.memberships).get, edit_versions))
-        if interval.version == versions[period.dev_eui] or interval.was_due(0, ranch.plan_time)
-    ]
-    # A version that outlasts an ear tag is stated once: for the animal that wore it at its last receipt.
-    assignments: dict[tuple[str, int], AssignmentEvidence] = {}
-    for each in await _add_receipts(ranch, selected):
-        key = each.period.dev_eui, each.interval.version
-        if key not in assignments or any(item.received_at > each.period.started_at for item in each.receipts):
-            assignments[key] = each
-    end_times: dict[str, float] = {}
-    for (dev_eui, _), each in assignments.items():
-        end_times[dev_eui] = max(end_times.get(dev_eui, 0), each.replaced_at or ranch.plan_time)
-    start = min(
-        (min(each.interval.due_from, end_times[key[0]]) for key, each in assignments.items()), default=0
+    required_versions = await _fetch_required_versions(ranch, edit_id, edit_versions)
+    periods = await fetch_periods(ranch, _HAS_EDIT, list(required_versions), edit_id)
+    intervals = await _fetch_edit_intervals(ranch, periods, edit_id, edit_versions)
+    start = await ranch.connection.fetchval(
+        _SELECT_FIRST_CONFIRMATION, ranch.ranch_id, edit_versions, edit.activate_at
     )
-    histories, _ = await fetch_histories(ranch, math.nextafter(start, 0), end_times)
-    spans: dict[Period, tuple[float, float]] = {}
-    for (dev_eui, version), each in assignments.items():
-        each.possible_from = histories[dev_eui].activation_times.get(version)
-        if each.possible_from is not None:
-            spans.setdefault(each.period, (each.possible_from, end_times[dev_eui]))
-    periods = list(dict.fromkeys(each.period for each in assignments.values()))
-    return Evidence(periods, [edit], list(assignments.values()), await _fetch_incidents(ranch, spans))
+    start = min(start or now, now)
+    end_times: defaultdict[str, float] = defaultdict(float)
+    for period, own_intervals in intervals.items():
+        for interval in own_intervals.values():
+            start = min(start, interval.due_from)
+            end_times[period.dev_eui] = max(end_times[period.dev_eui], min(interval.due_from, now))
+    histories = await fetch_histories(ranch, periods, math.nextafter(start, 0), end_times)
+    entries: list[_Entry] = []
+    incident_spans: dict[Period, Span] = {}
 
+    def select_entries() -> None:
+        for period, own_intervals in reversed(intervals.items()):
+            history = histories[period.dev_eui]
+            spans = history.list_possible_spans(period, now)
+            versions = spans.keys() & edit_versions | required_versions[period.dev_eui] & own_intervals.keys()
+            versions.update(version for version, each in own_intervals.items() if each.was_due(0, now))
+            for entry in reversed(_list_entries(period, versions, own_intervals, history, spans)):
+                required_versions[period.dev_eui].discard(entry.interval.version)
+                entries.append(entry._replace(interval=entry.interval._replace(edit_id=edit_id)))
+                if span := entry.possible_span:
+                    known = incident_spans.get(period, span)
+                    incident_spans[period] = Span(min(known.start, span.start), max(known.end, span.end))
+            check_entry_count(len(entries))
+        entries.reverse()
 
-async def _fetch_incidents(
-    ranch: RanchSnapshot, spans: Mapping[Period, tuple[float, float]]
-) -> list[tuple[Period, Incident]]:
-    """Return the incidents that overlap each period's start and end in `spans`, cut to that period."""
-    if not spans:
-        return []
-    periods = defaultdict(list)
-    for period, span in spans.items():
-        periods[period.dev_eui].append((period, span))
-    start, end = min(span[0] for span in spans.values()), max(span[1] for span in spans.values())
-    incidents = await fetch_incidents(
-        ranch.connection, list(periods), start, end, ranch.now, MAX_ENTRY_COUNT + 1
+    await compute_in_transaction(ranch.connection, select_entries)
+    return Evidence(
+        list(dict.fromkeys(each.period for each in entries)),
+        [edit],
+        await _add_receipts(ranch, entries),
+        await fetch_period_incidents(ranch, incident_spans),
     )
-    check_entry_count(len(incidents))
-    return [
-        (period, part)
-        async for batch in iterate_batches(incidents)
-        for incident in batch
-        for period, (first, last) in periods[incident.dev_eui]
-        if incident.started_at <= last and incident.ended_at >= first
-        if (part := incident.clip_to_period(period))
-    ]
 
 
-async def _add_receipts(
-    ranch: RanchSnapshot, selected: Sequence[tuple[Period, Interval]]
-) -> list[AssignmentEvidence]:
-    dev_euis, versions = [each.dev_eui for each, _ in selected], [each.version for _, each in selected]
+async def _fetch_required_versions(
+    ranch: RanchSnapshot, edit_id: str, edit_versions: Sequence[int]
+) -> defaultdict[str, set[int]]:
+    """Return each collar's version that counts for the edit's progress, and those that have a receipt."""
+    versions = defaultdict(set)
+    for group in await fetch_assignment_groups(ranch, [edit_id], with_dev_euis=True):
+        for dev_eui in group.dev_euis:
+            versions[dev_eui].add(group.version)
+    query = "SELECT dev_eui, version FROM receipts WHERE ranch_id = $1 AND version = ANY ($2)"
+    for dev_eui, version in await ranch.connection.fetch(query, ranch.ranch_id, edit_versions):
+        versions[dev_eui].add(version)
+    return versions
+
+
+async def _fetch_edit_intervals(
+    ranch: RanchSnapshot, periods: Sequence[Period], edit_id: str, edit_versions: Sequence[int]
+) -> dict[Period, dict[int, Interval]]:
+    """Return the intervals of `edit_versions` in each period since its collar was assigned the edit.
+
+    A copy of an edit shares its versions. So these continue in a copy, but a copy has no earlier periods.
+    """
+    lookup = await load_intervals(ranch, periods, edit_versions)
+    assigned_dev_euis = set()
+    result = {}
+    for period in periods:
+        intervals = lookup.list_with_releases(period)
+        intervals = {version: intervals[version] for version in edit_versions if version in intervals}
+        if any(each.edit_id == edit_id for each in intervals.values()):
+            assigned_dev_euis.add(period.dev_eui)
+        if period.dev_eui in assigned_dev_euis:
+            result[period] = intervals
+    return result
+
+
+def _list_entries(
+    period: Period,
+    versions: set[int],
+    own_intervals: Mapping[int, Interval],
+    history: CollarHistory,
+    possible_spans: Mapping[int, Span],
+) -> list[_Entry]:
+    """Return those of `versions` that were assigned in `period`, or before it and are then never due."""
+    entries = []
+    for version in sorted(versions):
+        if interval := own_intervals.get(version):
+            entries.append(_Entry(period, interval, possible_spans.get(version)))
+        elif (interval := history.intervals.get(version)) and interval.assigned_at < period.ended_at:
+            entries.append(_Entry(period, interval._replace(due_from=math.inf), possible_spans.get(version)))
+    return entries
+
+
+async def _add_receipts(ranch: RanchSnapshot, entries: Sequence[_Entry]) -> list[AssignmentEvidence]:
+    dev_euis, versions = (
+        [each.period.dev_eui for each in entries],
+        [each.interval.version for each in entries],
+    )
     rows = await ranch.connection.fetch(_SELECT_RECEIPTS, ranch.ranch_id, dev_euis, versions)
     fences = await fetch_version_fences(ranch, set(versions))
     return [
         AssignmentEvidence(
-            period,
-            interval,
-            [ReceiptEvidence(*each) for each in receipts],
+            *entry,
+            [
+                each
+                for each in map(ReceiptEvidence._make, receipts)
+                if each.received_at <= entry.period.reassigned_at
+            ],
             replaced_at,
-            fences[interval.version].handover,
+            fences[entry.interval.version].handover,
         )
-        async for batch in iterate_batches(list(zip(selected, rows, strict=True)))
-        for (period, interval), (receipts, replaced_at) in batch
+        async for batch in iterate_batches(list(zip(entries, rows, strict=True)))
+        for entry, (receipts, replaced_at) in batch
     ]
