@@ -9,6 +9,7 @@ from pathlib import Path
 import typer
 
 from tests.model.backend import start_backend
+from tests.model.generator import RestoreStepGenerator, StepGenerator
 from tests.model.runner import parse_steps
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
@@ -21,17 +22,19 @@ def run_sequences(
     step_count: int = 100,
     process_count: int = 2,
     minimization_timeout_s: float = 60,
+    frequent_restores: bool = False,
 ):
     """Run one random sequence for each seed, and print each failure in minimized form."""
 
     async def run_on_backend():
         with tempfile.TemporaryDirectory() as directory:
             async with start_backend(Path(directory)) as backend:
-                return await backend.run_seeds(seeds, step_count, minimization_timeout_s)
+                return await backend.run_seeds(seeds, step_count, minimization_timeout_s, generator_type)
 
     async def run_on_backends():
         return await asyncio.gather(*(run_on_backend() for _ in range(process_count)))
 
+    generator_type = RestoreStepGenerator if frequent_restores else StepGenerator
     started_at = time.monotonic()
     seeds = iter(range(first_seed, first_seed + sequence_count))  # The backends share this iterator.
     counts = sum(asyncio.run(run_on_backends()), Counter())

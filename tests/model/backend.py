@@ -18,6 +18,7 @@ from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.server.observability.logs import LogLevel, configure_logging
 from cuesta.storage.connection.database import Database
 from cuesta.storage.maintenance.upgrade import migrate
+from tests.model.generator import StepGenerator
 from tests.model.runner import Sequence
 from tests.model.virtual_database import SCHEMA_SQL
 from tests.model.virtual_node import VirtualNode
@@ -74,17 +75,17 @@ class Backend:
             await connection.execute(SCHEMA_SQL)
         await self._call_in_process(_migrate_database, self._cluster.database.url)
 
-    async def run_seed(self, seed, step_count):
-        return await self._run_on_new_database(Sequence.run_seed, seed, step_count)
+    async def run_seed(self, seed, step_count, generator_type=StepGenerator):
+        return await self._run_on_new_database(Sequence.run_seed, seed, step_count, generator_type)
 
     async def run_steps(self, sequence_steps):
         return await self._run_on_new_database(Sequence.run_steps, sequence_steps)
 
-    async def run_seeds(self, seeds, step_count, minimization_timeout_s):
+    async def run_seeds(self, seeds, step_count, minimization_timeout_s, generator_type=StepGenerator):
         """Print each failure, minimized if it is the first of its kind, and return the step counts."""
         counts = Counter()
         for seed in seeds:
-            result = await self.run_seed(seed, step_count)
+            result = await self.run_seed(seed, step_count, generator_type)
             counts += result.counts
             if result.error:
                 name = f"failures: {result.error.subject}"

@@ -20,8 +20,7 @@ class Faults:
         self.world = world
         self._database_url = world.node.database_url
         self._fleet_key = world.node.fleet_key
-        self._backup_path = world.node.directory / "backup.zip"
-        self._backup = self._backup_versions = self._backup_ahead_names = None
+        self._backups = []  # The latest is first.
 
     async def advance_time(self, step):
         self.world.advance_time(step.duration_s)
@@ -164,27 +163,35 @@ class Faults:
                 world.devices[name].record_foreign_versions()  # Its versions may have been deleted.
 
     async def write_backup(self, _):
+        world = self.world
+        path = world.node.directory / f"backup-{len(self._backups)}.zip"
         async with Database(self._database_url) as database:
-            await write_backup(database, self._backup_path, self._fleet_key)
-        self._backup = [
+            await write_backup(database, path, self._fleet_key)
+        states = [
             (ranch.model, ranch.snapshots, deepcopy(ranch.judge), list(ranch.escapes))
-            for ranch in self.world.ranches
+            for ranch in world.ranches
         ]
-        self._backup_ahead_names = set(self.world.ahead_names)
-        self._backup_versions = dict.fromkeys(self.world.devices, 0)
-        for ranch in self.world.ranches:
-            await check_ranch(self.world, ranch)
-            self._backup_versions |= {name: each["desired_version"] for name, each in ranch.collars.items()}
+        versions = dict.fromkeys(world.devices, 0)
+        for ranch in world.ranches:
+            await check_ranch(world, ranch)
+            versions |= {name: each["desired_version"] for name, each in ranch.collars.items()}
+        self._backups.insert(0, (path, states, versions, set(world.ahead_names)))
 
-    async def restore_backup(self, _):
-        if self._backup is None:
+    async def restore_backup(self, step):
+        if not self._backups:
             raise UnspecifiedError("there is no backup")
         world = self.world
+        path, states, versions, ahead_names = self._backups[step.age % len(self._backups)]
         async with Database(self._database_url) as database:
-            await restore_backup(database, self._backup_path, replace=True, fleet_key=self._fleet_key)
+            if not step.keeps_uplink_orders:
+                async with database.write() as connection:
+                    await connection.execute(
+                        "DELETE FROM contacts; UPDATE installation SET has_uplink_orders = false"
+                    )
+            await restore_backup(database, path, replace=True, fleet_key=self._fleet_key)
             [[world.version_floor]] = await database.fetch("SELECT version_floor FROM installation")
         await asyncio.sleep(_RELOAD_DELAY_S)
-        for ranch, (model, snapshots, judge, escapes) in zip(world.ranches, self._backup, strict=True):
+        for ranch, (model, snapshots, judge, escapes) in zip(world.ranches, states, strict=True):
             world.set_model(ranch, model.advance_time(world.now_s))
             ranch.snapshots = snapshots
             ranch.collars = {}
@@ -199,9 +206,9 @@ class Faults:
         world.radio.groups.record_restore()
         world.restored_s = world.now_s
         world.advance_time(1)
-        world.backup_versions = dict(self._backup_versions)
+        world.backup_versions = dict(versions)
         world.warned_names, world.replanned_names = set(), set()
-        world.ahead_names = self._backup_ahead_names | {
+        world.ahead_names = ahead_names | {
             name
             for name, each in world.devices.items()
             if max(each.list_versions()) > world.backup_versions[name]

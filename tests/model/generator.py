@@ -178,3 +178,13 @@ class StepGenerator:
         return steps.CheckProof(
             int(stream.random() < 0.15), subject, stream.choice(values), age, snapshot_count
         )
+
+
+class RestoreStepGenerator(StepGenerator):
+    """Restores are frequent, and take a backup of any age."""
+
+    def draw_step(self):
+        stream = self._stream
+        restore = steps.RestoreBackup(stream.randrange(4), stream.random() < 0.6)
+        [step] = stream.choices([None, steps.Converge(), steps.WriteBackup(), restore], (83, 6, 5, 6))
+        return step or super().draw_step()

@@ -15,7 +15,7 @@ from tests.model import containment, features, steps
 from tests.model.convergence import converge
 from tests.model.farmers import Farmers
 from tests.model.faults import Faults
-from tests.model.generator import INITIAL_STEPS, StepGenerator
+from tests.model.generator import INITIAL_STEPS
 from tests.model.invariants import check_ranch
 from tests.model.proofs import check_proof
 from tests.model.world import AUTHORS, World
@@ -94,9 +94,9 @@ class Sequence:
             steps.RestoreBackup: faults.restore_backup,
         }
 
-    async def run_seed(self, seed, step_count):
+    async def run_seed(self, seed, step_count, generator_type):
         def draw_steps():
-            generator = StepGenerator(self.world, seed)
+            generator = generator_type(self.world, seed)
             yield generator.draw_timing()
             yield from generator.draw_firmwares()
             for _ in range(step_count):

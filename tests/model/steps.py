@@ -182,7 +182,10 @@ class WriteBackup(_Step):
 
 
 class RestoreBackup(_Step):
-    pass
+    """Restores the backup that is `age` before the latest. Only `--replace` keeps the order of uplinks."""
+
+    age: int = 0
+    keeps_uplink_orders: bool = True
 
 
 class CheckProof(_Step):

@@ -1,8 +1,7 @@
 -- Releases before 0.3.0 did not record what an undo reverted, so a herd's next undo took it for an ordinary change.
 
 -- An undo reverted the latest earlier change that added a move which it removed, or the reverse. That is
--- another undo only if nothing else fits. A removed transit fence can belong to any change. An undo without such
--- a change names itself, and is skipped too.
+-- another undo only if nothing else fits. A removed transit fence can belong to any change.
 WITH undos AS (
     SELECT change_id, ranch_id, revision FROM changes
     WHERE kind = 'undo' AND strpos(summary::text, '"reverted_changes":') = 0
@@ -19,16 +18,16 @@ WITH undos AS (
     ) AS keys (key, is_added, is_transit)
     WHERE revision <= last_revision
 ), reverted AS (
-    SELECT DISTINCT ON (undo.change_id, undo.key) undo.change_id, earlier.change_id AS reverted_id
+    SELECT DISTINCT ON (undo.change_id, undo.key) undo.change_id, earlier.change_id AS reverted_id, earlier.kind
     FROM undos JOIN moves undo USING (change_id)
-    LEFT JOIN moves earlier ON (earlier.ranch_id, earlier.key) = (undo.ranch_id, undo.key)
+    JOIN moves earlier ON (earlier.ranch_id, earlier.key) = (undo.ranch_id, undo.key)
         AND earlier.revision < undo.revision AND earlier.is_added <> undo.is_added
         AND earlier.herd_keys && undo.herd_keys AND NOT undo.is_transit
     ORDER BY undo.change_id, undo.key, earlier.kind = 'undo', earlier.revision DESC
 )
-UPDATE changes c SET reverted_change_ids = coalesce(reverted_ids, ARRAY[c.change_id])
-FROM undos LEFT JOIN (
+UPDATE changes c SET reverted_change_ids = reverted_ids FROM (
     SELECT change_id, array_agg(DISTINCT reverted_id) AS reverted_ids FROM reverted
-    WHERE reverted_id IS NOT NULL GROUP BY 1
-) AS lists USING (change_id)
-WHERE c.change_id = undos.change_id;
+    -- The undo of a single edit does not revert its whole plan.
+    LEFT JOIN (SELECT change_id, true AS is_single FROM edits WHERE reverted_edit_id IS NOT NULL) e USING (change_id)
+    WHERE kind <> 'plan' OR is_single IS NULL GROUP BY 1
+) AS lists WHERE c.change_id = lists.change_id;
