@@ -3,6 +3,7 @@
 from cuesta.checker.model.operations import CancelEdit, ReplacePlan, SaveEdit
 from tests.model import steps
 from tests.model.backend import start_backend
+from tests.model.generator import RestoreStepGenerator
 from tests.model.steps import AdvanceTime, Converge, Operate, RestoreBackup, WriteBackup
 
 PLAN = [
@@ -25,6 +26,7 @@ LONG_PLAN = [
 EXCHANGE = steps.ExchangeFrames(("c0", "c1", "c2"), 10)
 SILENCE = [steps.SetCoverage(("c0", "c1", "c2")), RestoreBackup(), AdvanceTime(3600)]
 SEQUENCES = {
+    "spares": [AdvanceTime(1800), WriteBackup(), RestoreBackup()],
     "old backup": [*PLAN, Converge(), *LOST_EDIT, AdvanceTime(3600), RestoreBackup(), CANCELLATION],
     "no receipt in the backup": [*PLAN, *LOST_EDIT, RestoreBackup(), CANCELLATION],
     "long plan": [*LONG_PLAN, AdvanceTime(18_000), Converge(), AdvanceTime(320_000)],
@@ -48,3 +50,10 @@ async def test_no_collar_gets_the_plan_of_a_backup_unannounced(tmp_path):
             for name, sequence in SEQUENCES.items()
         }
     assert {name: str(result.error) for name, result in results.items() if result.error} == {}
+
+
+async def test_random_sequences_with_repeated_restores_follow_the_model(tmp_path):
+    async with start_backend(tmp_path) as backend:
+        counts = await backend.run_seeds(range(3), 70, 60, RestoreStepGenerator)
+    assert counts["failures"] == 0
+    assert counts["RestoreBackup"] > 5

@@ -123,7 +123,8 @@ def list_flags(facts: CollarFacts) -> list[CollarFlag]:
 def get_collar_readiness(facts: CollarFacts, due_version: int) -> Readiness:
     # A collar that does not answer the storage challenge cannot prove its loss.
     may_have_lost_fence = facts.reports_older_version and facts.is_unreachable
-    is_uncertain = facts.unknown_version or may_have_lost_fence or facts.awaits_report
+    # A spare that has never reported, and has no due fence, must not need attention for ever after a restore.
+    is_uncertain = facts.unknown_version or may_have_lost_fence or (facts.awaits_report and facts.is_heard)
     if facts.confirmed_version == due_version and not (is_uncertain or facts.is_contradicted):
         return "ready"
     return "needs_attention" if facts.is_silent or facts.condition or facts.unknown_version else "waiting"
