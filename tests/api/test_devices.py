@@ -144,7 +144,7 @@ async def test_commands_manage_people_and_staff_by_name(server, ranch, run_comma
         ("office", "nobody yet"),
     ]:
         assert expected in await run_command(f"notifications add {name} --to {server.url} --ranch {ranch.id}")
-    assert "continue: office." in await run_command(f"people remove Ana --ranch {ranch.id}")
+    assert "withheld: office." in await run_command(f"people remove Ana --ranch {ranch.id}")
     assert (await run_command(f"notifications list --ranch {ranch.id}")).count("access ended") == 2
     assert "nobody with the name" in await run_command(f"people remove Ana --ranch {ranch.id}", 2)
     assert "role_changed" in await run_command(f"people log --ranch {ranch.id}")

@@ -26,6 +26,9 @@ PERMANENT_FAILURE_COUNT = 10  # These attempts take about four minutes, and try 
 
 _CURSOR = f"""CASE WHEN announced_sequence > delivered_sequence AND {IS_WITHHELD}
     THEN announced_sequence ELSE delivered_sequence END"""
+# A time beyond the longest delay comes from a clock that was ahead. LEASE is the margin.
+_IS_DUE = f"""(next_attempt_at <= now() OR next_attempt_at > now() + interval '{LEASE}' + CASE
+    WHEN failure_count = 0 THEN interval '{LEASE}' ELSE interval '{MAX_RETRY_DELAY}' END)"""
 _IS_LEASED_RECIPIENT = "(ranch_id, destination_id, recipient_key) = ($1, $2, $3)"
 
 
@@ -63,7 +66,7 @@ async def lease_recipients(database: Database, limit: int) -> list[Lease]:
                     coalesce(last_sequence, 0) AS last_sequence
                 FROM recipients r JOIN destinations d USING (ranch_id, destination_id)
                 LEFT JOIN event_counters USING (ranch_id)
-                WHERE next_attempt_at <= now() AND url IS NOT NULL AND NOT is_suspended
+                WHERE {_IS_DUE} AND url IS NOT NULL AND NOT is_suspended
                     AND (is_test_pending OR last_sequence > {_CURSOR} OR recipient_key = '')
                     AND ({HAS_ACCESS}
                         OR NOT EXISTS (SELECT FROM tokens t WHERE person_id = d.person_id AND t.is_suspended))
