@@ -7,6 +7,7 @@ import pytest
 
 from cuesta.domain.status import NO_FIX_TIMEOUT_S
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
+from cuesta.schema.collars import CollarTransfer
 from cuesta.storage.collars import contacts
 from tests.support.api import HERD_ID, allocate_dev_euis
 from tests.support.live_herd import create_live_herd
@@ -158,3 +159,15 @@ async def test_collars_may_still_switch_to_the_cancelled_first_of_two_stored_mov
     assert (await herd.farmer.get_herd())["may_still_switch_count"] == 3
     await herd.deliver()
     assert (await herd.farmer.get_herd())["may_still_switch_count"] == 0
+
+
+async def test_transferred_collar_is_not_inside_a_fence_with_the_same_version_number(
+    farmer, neighbour, collars
+):
+    assert (await neighbour.move("D"))["version"] == farmer.first_edit["version"]
+    await neighbour.deliver()
+    await farmer.ranch.admin.transfer_collar(
+        collars[0], CollarTransfer(ranch_id=neighbour.ranch.id, herd_id=HERD_ID)
+    )
+    answer = await neighbour.get_herd()
+    assert (answer["inside_count"], answer["previous_count"]) == (3, 1)

@@ -12,7 +12,7 @@ import time
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import select_fields
 from tests.reproductions.support.shapes import build_paddock, get_center
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -42,6 +42,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_transferred_collar_counted_inside(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

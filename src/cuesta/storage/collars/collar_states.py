@@ -78,9 +78,16 @@ IS_UNENFORCED = f"""(CASE
         THEN {HAS_FIX_WHILE_UNFENCED} OR seen_at >= unfenced_since + {NO_FIX_TIMEOUT_S}
     ELSE {REPORTED_CONTAINMENT} = {Containment.NO_FENCE}
 END IS TRUE)"""
+# This is 0 for a version that the collar's ranch has not assigned to it, because the number can be another's.
+_OWN_REPORTED_VERSION = """CASE
+    WHEN (reported_version = confirmed_version AND confirmed_version >= cohort_version)
+        OR (SELECT v.ranch_id FROM find_assignment(c.dev_eui, reported_version) v) = c.ranch_id
+    THEN reported_version ELSE 0
+END"""
 # This selects the fields of `AnimalFacts` from the same tables as the collar's facts.
 ANIMAL_FACTS = f"""ROW(
-    CASE WHEN {IS_REPORT_CURRENT} THEN reported_version END, (containment = {Containment.ESCAPED}) IS TRUE,
+    CASE WHEN {IS_REPORT_CURRENT} THEN {_OWN_REPORTED_VERSION} END,
+    (containment = {Containment.ESCAPED}) IS TRUE,
     (containment = {Containment.CONTAINED} AND (handover IS NOT NULL OR capabilities IS NULL)) IS TRUE,
     (handover > 0) IS TRUE, {IS_UNENFORCED}
 )"""
