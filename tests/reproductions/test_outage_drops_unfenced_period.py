@@ -15,7 +15,7 @@ from tests.reproductions.support.processes import pause_database
 from tests.reproductions.support.proofs import list_incidents
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import assert_no_violations
 
 
 def build_uplink_without_fix(animal):
@@ -51,7 +51,6 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_outage_drops_unfenced_period():
     with start_cluster() as cluster:
         assert_no_violations(find_violations(cluster))

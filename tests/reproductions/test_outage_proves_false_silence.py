@@ -16,7 +16,7 @@ from tests.reproductions.support.proofs import list_incidents
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
 from tests.reproductions.support.times import format_time, parse_time
-from tests.reproductions.support.violations import assert_no_violations, mark_long_running, mark_open_bug
+from tests.reproductions.support.violations import assert_no_violations, mark_long_running
 
 OUTAGE_DURATION_S = 31 * 60
 
@@ -55,7 +55,6 @@ def find_violations(cluster):
         yield f"events {sorted(false_types)} were raised, although the reports got 204"
 
 
-@mark_open_bug(depends_on_timing=True)
 @mark_long_running
 def test_outage_proves_false_silence():
     with start_cluster() as cluster:

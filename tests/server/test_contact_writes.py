@@ -1,5 +1,6 @@
 """Which contacts a node writes during an overload, and after it."""
 
+from itertools import pairwise
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -14,6 +15,7 @@ from cuesta.server import overload
 from cuesta.server.membership.ownership import Ownership
 from cuesta.server.ranches import contact_writes
 from cuesta.server.ranches.registry import Ranches
+from cuesta.server.webhooks.first_contacts import FirstContacts
 from cuesta.storage.errors import LockTimeoutError, StoreUnavailableError
 from tests.reconciler.harness import Ranch
 from tests.support.fences import CENTER, create_paddock
@@ -38,7 +40,7 @@ class Node:
             Mock(delivery=DeliverySettings()), Mock(), Ownership("node:1"), Mock(), Mock(), Mock()
         )
         ranches.activate("north").reconciler = self.ranch.reconciler
-        self._writes = contact_writes.ContactWrites(Mock(), ranches, AsyncMock(), self)
+        self._writes = contact_writes.ContactWrites(Mock(), ranches, Mock(FirstContacts), self)
 
     def send_reports(self, collars, after_s=1):
         for collar in collars:
@@ -48,6 +50,11 @@ class Node:
         self._written = []
         await self._writes.write_due_contacts()
         return self._written
+
+    async def report_during_outage(self, collar, after_s):
+        self.send_reports([collar], after_s)
+        self._time += after_s
+        await self._writes.retain_contacts()
 
     def _read_clock(self):
         self._time += 1e-9
@@ -133,6 +140,19 @@ async def test_one_locked_ranch_does_not_cause_a_transaction_for_each_other_ranc
     monkeypatch.setattr(contact_writes, "write_contacts", write_batch)
     contacts = {str(index): build_contact(str(index), 1, ranch_id=f"ranch-{index}") for index in range(64)}
     ranches = Mock(unwritten_contacts=contacts, list_all=list)
-    await contact_writes.ContactWrites(Mock(), ranches, AsyncMock(), Mock()).write_contacts()
+    await contact_writes.ContactWrites(Mock(), ranches, Mock(FirstContacts), Mock()).write_contacts()
     assert list(contacts) == ["7"]
     assert write_batch.await_count == 13
+
+
+async def test_an_outage_drops_no_unfenced_period_and_creates_no_silence(node):
+    collar = node.ranch.add_collar(Assignment(1, create_paddock(1)))
+    node.ranch.positions[collar.dev_eui] = CENTER[0] + 10_000, CENTER[1]
+    node.ranch.run_transfer(collar)
+    await node.report_during_outage(collar, 300)
+    node.ranch.positions[collar.dev_eui] = CENTER
+    for _ in range(24):
+        await node.report_during_outage(collar, 300)
+    contacts = await node.write_contacts()
+    assert [each.containment for each in contacts] == [Containment.NOT_ENTERED] + 5 * [Containment.CONTAINED]
+    assert all(0 < later.seen_at - earlier.seen_at <= SILENCE_S for earlier, later in pairwise(contacts))

@@ -12,6 +12,12 @@ from tests.support.node_harness import start_harness
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
+WAITS_FOR_FIRST_CONTACT = pytest.mark.xfail(
+    raises=TimeoutError,
+    strict=True,
+    reason="a collar that was never heard gets no fence in a database outage",
+)
+
 
 @pytest_asyncio.fixture(scope="module", loop_scope="module")
 async def harness(tmp_path_factory):
@@ -55,15 +61,17 @@ async def test_the_standby_takes_over_and_the_owner_catches_up_before_it_answers
     await collar.confirm_new_edit(owner.url)
 
 
-async def test_the_standby_delivers_when_the_owner_and_the_database_fail_together(harness, collar):
+@pytest.mark.parametrize("is_heard", [True, pytest.param(False, marks=WAITS_FOR_FIRST_CONTACT)])
+async def test_the_standby_delivers_when_the_owner_and_the_database_fail_together(harness, collar, is_heard):
     owner, standby, other = collar.list_nodes()
     collar.path = "/v1/webhooks/tts"  # The receiving node also has to find the ranch without the database.
 
     async def has_contact():  # No downlink precedes a collar's first saved contact.
         return (await collar.get_status()).last_contact_at
 
-    await collar.send_uplink(other.url)
-    await wait_until("the first contact is saved", has_contact)
+    if is_heard:
+        await collar.send_uplink(other.url)
+        await wait_until("the first contact is saved", has_contact)
     version = await collar.save_edit()
     await asyncio.sleep(2)  # This spans two poll intervals.
     async with harness.inject_fault("kill", owner), harness.inject_fault("kill"):

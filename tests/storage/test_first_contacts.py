@@ -26,3 +26,21 @@ async def test_periodic_write_counts_as_first_contact_once_earlier_changes_are_l
     assert await awaits_first_contact_after_write()
     await ranches.poll_store()
     assert not await awaits_first_contact_after_write()
+
+
+async def test_the_owner_and_the_standby_learn_of_a_first_contact_that_an_edit_preceded(database, ranch):
+    database.add_change_listener = Mock()
+    tasks = BackgroundTasks()
+    settings = Mock(delivery=DeliverySettings(), fleet_key=FLEET_KEY)
+    nodes = [
+        Ranches(settings, database, Ownership(name), tasks, Mock(is_pending={}), Mock()) for name in "ab"
+    ]
+    for node in nodes:
+        await node.poll_store()
+    await ranch.save("bulls", FENCE_A)
+    owner = nodes[0]
+    owner.unwritten_contacts[COW_1] = build_contact(COW_1, START, ranch_id=ranch.id)
+    await ContactWrites(database, owner, FirstContacts(database, owner, tasks), Mock()).write_contacts()
+    for node in nodes:
+        await node.poll_store()
+        assert not node.activate(ranch.id).reconciler.awaits_first_contact(COW_1)

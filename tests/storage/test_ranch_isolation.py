@@ -2,7 +2,7 @@
 
 import asyncio
 from contextlib import asynccontextmanager
-from unittest.mock import AsyncMock, MagicMock
+from unittest.mock import MagicMock
 
 import pytest
 
@@ -10,6 +10,7 @@ from cuesta.protocol.records import StorageLoss
 from cuesta.protocol.report import Containment
 from cuesta.server.ranches.contact_writes import ContactWrites
 from cuesta.server.runtime.tasks import BackgroundTasks
+from cuesta.server.webhooks.first_contacts import FirstContacts
 from cuesta.server.webhooks.receipts import Receipts
 from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.ranches.transactions import lock_ranch
@@ -60,7 +61,7 @@ async def test_locked_ranch_delays_only_its_own_contacts(database, ranch, south)
         dev_eui: build_contact(dev_eui, START + 1, battery_percent=50, ranch_id=driver.id)
         for driver, dev_eui in [(ranch, COW_1), (south, SPARE)]
     }
-    writes = ContactWrites(database, MagicMock(unwritten_contacts=contacts), AsyncMock(), None)
+    writes = ContactWrites(database, MagicMock(unwritten_contacts=contacts), MagicMock(FirstContacts), None)
     async with lock_collar(ranch, COW_1):
         await writes.write_contacts()
         assert list(contacts) == [COW_1]

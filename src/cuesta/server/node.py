@@ -129,7 +129,9 @@ class Node:
         self._contact_writes = contact_writes.ContactWrites(
             database, ranches, first_contacts, self._loop_monitor
         )
-        receipts = Receipts(database, settings.fleet_key, tasks, metrics, settings.batch_interval_s)
+        receipts = Receipts(
+            database, settings.fleet_key, tasks, metrics, settings.batch_interval_s, self._contact_writes
+        )
         self._leases = leases.AirtimeLeases(database, ranches, tasks, self.clock)
         self._links = links.GatewayLinks(database, ranches, self._coordinator, self.clock)
         self.queue_writers: QueueWriters = QueueWriters(
@@ -264,6 +266,7 @@ class Node:
             (self._store_monitor.check_store, STORE_CHECK_INTERVAL_S),
             (self._poll_standbys, STANDBY_POLL_INTERVAL_S),
             (self._contact_writes.write_due_contacts, contact_writes.WRITE_INTERVAL_S),
+            (self._contact_writes.retain_contacts, contact_writes.WRITE_INTERVAL_S),
             (self._writes.write_rollout_events, periodic_writes.ROLLOUT_INTERVAL_S),
             (self._writes.write_condition_events, periodic_writes.CONDITION_INTERVAL_S),
             (self._health_monitor.check_next_ranch, HEALTH_INTERVAL_S),

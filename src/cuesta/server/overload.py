@@ -55,6 +55,7 @@ MAX_WAITING_WEBHOOKS_PER_RANCH = 1024
 MAX_AWAITED_QUEUE_UPDATES = 64
 MAX_CONTACT_DEFERRAL_S = 300.0  # This is one idle report interval, far below the limit for a silent collar.
 CONTACT_BACKLOG_TIME_S = 0.05  # After an overload, deferred contacts are written for a tenth of the time.
+MAX_BACKLOG_CONTACT_COUNT = 500_000  # A database outage adds two or three for each collar and hour.
 DELIVERY_POOL_SIZE = 8  # This counts database connections. Loads and rollout checks each use at most three.
 
 # The following limits apply to the public API. While receipts wait this long for credit, their node runs one
@@ -104,6 +105,11 @@ def build_overload_error(detail: str) -> HttpError:
 def check_ranch_capacity(ranch_id: str, waiting_count: int) -> None:
     if waiting_count >= MAX_WAITING_WEBHOOKS_PER_RANCH:
         raise build_overload_error(f"ranch {ranch_id!r} has {waiting_count} webhooks in progress")
+
+
+def check_contact_backlog(contact_count: int) -> None:
+    if contact_count >= MAX_BACKLOG_CONTACT_COUNT:
+        raise build_overload_error(f"{MAX_BACKLOG_CONTACT_COUNT} reports are waiting for the database")
 
 
 def check_worker_capacity(request_count: int, ranch_count: int) -> None:

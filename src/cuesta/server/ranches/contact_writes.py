@@ -1,10 +1,11 @@
 """Writes the contacts of this node's ranches, in batches that they share.
 
 A write that fails is repeated by the next call. A reconciler keeps only each collar's latest contact, so the
-backlog during an outage or an overload is bounded by the number of collars.
+contacts move to a `ContactBacklog` for as long as no write completes.
 """
 
 import time
+from collections.abc import Collection
 from itertools import islice
 
 from cuesta.protocol.records import Contact
@@ -20,6 +21,7 @@ from cuesta.storage.errors import LockTimeoutError
 
 WRITE_INTERVAL_S = 0.5
 CONTACT_BATCH_SIZE = 500  # Encoding a batch blocks the event loop for about two milliseconds.
+_MIN_ROUTINE_FRACTION = WRITE_INTERVAL_S / overload.MAX_CONTACT_DEFERRAL_S
 
 
 class ContactWrites:
@@ -31,6 +33,19 @@ class ContactWrites:
         self._first_contacts = first_contacts
         self._loop_monitor = loop_monitor
         self._deferred_count = 0.0  # The next call may leave this many routine contacts unwritten.
+        self._written_at = time.monotonic()
+
+    async def retain_contacts(self) -> None:
+        """Call as often as `write_due_contacts`, but from another task, because a write can hang."""
+        if time.monotonic() - self._written_at > 2 * WRITE_INTERVAL_S:
+            async for ranch in iterate_with_pauses(self._ranches.list_all()):
+                self._ranches.drain_contacts(ranch, _MIN_ROUTINE_FRACTION)
+
+    async def write_earlier_contacts(self, dev_euis: Collection[str]) -> None:
+        """Call before writing newer contacts of `dev_euis`, after which the database would ignore these."""
+        contacts = self._ranches.unwritten_contacts
+        while batch := [contacts[dev_eui] for dev_eui in dev_euis if dev_eui in contacts]:
+            await self._commit_batch(batch)
 
     async def write_due_contacts(self) -> None:
         """Write all urgent contacts, and as many routine ones as the load allows.
@@ -39,7 +54,7 @@ class ContactWrites:
         spends `CONTACT_BACKLOG_TIME_S` more. So the backlog causes no new overload.
         """
         routine_count = sum(ranch.reconciler.contacts.routine_count for ranch in self._ranches.list_all())
-        fraction = WRITE_INTERVAL_S / overload.MAX_CONTACT_DEFERRAL_S
+        fraction = _MIN_ROUTINE_FRACTION
         if not self._loop_monitor.is_overloaded:
             fraction = max(fraction, 1 - self._deferred_count / max(routine_count, 1))
         self._deferred_count = routine_count  # This value remains if the write fails.
@@ -61,6 +76,8 @@ class ContactWrites:
                     await self._write_batches(CONTACT_BATCH_SIZE, locked_ranch_ids)
                 self._ranches.drain_contacts(ranch, fraction)
         await self._write_batches(1, locked_ranch_ids)
+        self._written_at = time.monotonic()
+        await self._first_contacts.publish_saved_contacts()
 
     async def _write_batches(self, min_batch_size: int, locked_ranch_ids: set[str]) -> None:
         """Skip the ranches in `locked_ranch_ids`, and add those that have a lock timeout."""
@@ -74,7 +91,7 @@ class ContactWrites:
     async def _write_batch(self, batch: list[Contact], locked_ranch_ids: set[str]) -> None:
         """Halve the ranches after a lock timeout. A transaction for each would take 10 s in an overload."""
         try:
-            await write_contacts(self._database, batch, BATCH_LOCK_TIMEOUT_S)
+            await self._commit_batch(batch)
         except LockTimeoutError:
             ranch_ids = sorted({contact.ranch_id for contact in batch})
             if len(ranch_ids) == 1:
@@ -82,10 +99,10 @@ class ContactWrites:
                 return
             for half in (set(ranch_ids[::2]), set(ranch_ids[1::2])):
                 await self._write_batch([each for each in batch if each.ranch_id in half], locked_ranch_ids)
-            return
+
+    async def _commit_batch(self, batch: list[Contact]) -> None:
+        await write_contacts(self._database, batch, BATCH_LOCK_TIMEOUT_S)
         contacts = self._ranches.unwritten_contacts
-        for contact in batch:
-            if contacts.get(contact.dev_eui) is contact:
-                del contacts[contact.dev_eui]
-        self._ranches.record_contact_writes({contact.ranch_id for contact in batch})
-        await self._first_contacts.record_saved_contacts(batch)
+        written = [contacts.pop(each.dev_eui) for each in batch if contacts.get(each.dev_eui) is each]
+        self._ranches.record_contact_writes(written)
+        self._first_contacts.record_saved_contacts(written)

@@ -29,6 +29,7 @@ from cuesta.server.membership.ownership import Ownership
 from cuesta.server.membership.placement import Placement
 from cuesta.server.observability.logs import logger
 from cuesta.server.overload import CATCH_UP_TIMEOUT_S
+from cuesta.server.ranches.contact_backlog import ContactBacklog
 from cuesta.server.runtime.clock import SystemClock
 from cuesta.server.runtime.ranch_slots import RanchSlots
 from cuesta.server.runtime.tasks import BackgroundTasks
@@ -119,8 +120,9 @@ class Ranches:
         self.is_store_available = True
         self.complete_load_count = 0
         self.owned_counts = (0, 0)  # These are the ranch count and the collar count at the latest poll.
-        # These contacts were drained from reconcilers. The key is the DevEUI.
+        # This has each collar's oldest contact that was drained from a reconciler, by DevEUI.
         self.unwritten_contacts: dict[str, Contact] = {}
+        self.contact_backlog = ContactBacklog()
         self.gateway_table = GatewayTable(settings.delivery, is_shared=True)
         self.gateways: dict[str, RanchGateways] = defaultdict(lambda: RanchGateways(self.gateway_table))
         self._settings = settings
@@ -213,8 +215,12 @@ class Ranches:
             ranch = self._ranches[ranch_id]
             ranch.used_by_peer_at = max(ranch.used_by_peer_at, now - ages_s[ranch_id])
 
-    def record_contact_writes(self, ranch_ids: set[str]) -> None:
-        for ranch_id in ranch_ids & self._ranches.keys():
+    def record_contact_writes(self, contacts: list[Contact]) -> None:
+        """Call after `contacts` have left `unwritten_contacts`, in which their successors replace them."""
+        for contact in contacts:
+            if successor := self.contact_backlog.take_contact(contact.dev_eui):
+                self.unwritten_contacts[contact.dev_eui] = successor
+        for ranch_id in {contact.ranch_id for contact in contacts} & self._ranches.keys():
             self._ranches[ranch_id].used_at = time.monotonic()
 
     def _get_use_times(self) -> dict[str, float]:
@@ -301,7 +307,9 @@ class Ranches:
 
     def drain_contacts(self, ranch: LoadedRanch, routine_fraction: float = 1.0) -> None:
         for contact in ranch.reconciler.drain_contacts(routine_fraction):
-            self.unwritten_contacts[contact.dev_eui] = structs.replace(contact, ranch_id=ranch.ranch_id)
+            drained = structs.replace(contact, ranch_id=ranch.ranch_id)
+            if (unwritten := self.unwritten_contacts.setdefault(contact.dev_eui, drained)) is not drained:
+                self.contact_backlog.add_contact(drained, unwritten)
 
     def _handle_notification(self, ranch_id: str) -> None:
         self._ownership.add_ranch(ranch_id)

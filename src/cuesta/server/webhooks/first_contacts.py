@@ -4,9 +4,10 @@ The assessment of risk relies on this: a collar without a saved contact holds no
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
-from math import inf
+from itertools import islice
 
 from msgspec import structs
 
@@ -15,9 +16,12 @@ from cuesta.server.ranches.registry import LoadedRanch, Ranches
 from cuesta.server.runtime.ranch_batching import BATCH_LOCK_TIMEOUT_S, RanchBatcher
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.collars.first_contacts import publish_first_contacts
 from cuesta.storage.connection.database import Database
-from cuesta.storage.errors import LockTimeoutError
+from cuesta.storage.errors import NotFoundError, StoreUnavailableError
 from cuesta.storage.ranches.transactions import wait_for_changes
+
+_MAX_PUBLISHED_RANCH_COUNT = 10  # Each takes a transaction, which delays the next write of contacts.
 
 
 class FirstContacts:
@@ -25,6 +29,7 @@ class FirstContacts:
         self._database = database
         self._ranches = ranches
         self._batcher = RanchBatcher(self._commit_contacts, tasks, min_interval_s=0.0)
+        self._unpublished: defaultdict[str, set[str]] = defaultdict(set)  # These are DevEUIs by ranch id.
 
     async def save_contact(self, ranch: LoadedRanch, contact: Contact) -> bool:
         """Return whether `contact` is durable, and `ranch` has every change that was assessed without it."""
@@ -39,26 +44,28 @@ class FirstContacts:
         if ranch.unapplied_records:
             self._ranches.apply_records(ranch, [contact.dev_eui])
         ranch.reconciler.resolve_first_contact(contact)
+        self._unpublished[ranch.ranch_id].add(contact.dev_eui)
         return True
 
-    async def record_saved_contacts(self, contacts: Sequence[Contact]) -> None:
-        """Call after another transaction has committed `contacts`, so that no later downlink repeats that."""
+    def record_saved_contacts(self, contacts: Sequence[Contact]) -> None:
+        """Call after another transaction has committed `contacts`."""
         ranches = {ranch.ranch_id: ranch for ranch in self._ranches.list_all()}
-        first_contacts = [
-            (ranch, contact)
-            for contact in contacts
-            if (ranch := ranches.get(contact.ranch_id))
-            and ranch.reconciler.awaits_first_contact(contact.dev_eui)
-        ]
-        if ranch_ids := {ranch.ranch_id for ranch, _ in first_contacts}:
-            with suppress(LockTimeoutError):
-                revisions = await wait_for_changes(self._database, ranch_ids, BATCH_LOCK_TIMEOUT_S)
-                for ranch, contact in first_contacts:
-                    if (
-                        revisions.get(ranch.ranch_id, inf) <= (ranch.revision or 0)
-                        and not ranch.unapplied_records
-                    ):
-                        ranch.reconciler.resolve_first_contact(contact)
+        for contact in contacts:
+            if (ranch := ranches.get(contact.ranch_id)) and ranch.reconciler.awaits_first_contact(
+                contact.dev_eui
+            ):
+                self._unpublished[ranch.ranch_id].add(contact.dev_eui)
+
+    async def publish_saved_contacts(self) -> None:
+        """Have the owner and the standby load the first contacts, so that both can deliver in an outage."""
+        for ranch_id in list(islice(self._unpublished, _MAX_PUBLISHED_RANCH_COUNT)):
+            dev_euis = self._unpublished.pop(ranch_id)
+            try:
+                with suppress(NotFoundError):  # A restore has removed the ranch.
+                    await publish_first_contacts(self._database, ranch_id, dev_euis, BATCH_LOCK_TIMEOUT_S)
+            except StoreUnavailableError:
+                self._unpublished[ranch_id] |= dev_euis
+                return
 
     async def _commit_contacts(self, contacts: list[Contact]) -> Sequence[int | None]:
         await write_contacts(self._database, contacts, BATCH_LOCK_TIMEOUT_S)

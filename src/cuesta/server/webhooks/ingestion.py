@@ -75,6 +75,7 @@ class Ingestion:
         if not ranch.reconciler.has_collar(event.dev_eui):
             return None
         overload.check_ranch_capacity(ranch.ranch_id, ranch.waiting_webhook_count)
+        overload.check_contact_backlog(self._ranches.contact_backlog.contact_count)
         is_overloaded = self._loop_monitor.is_overloaded
         commands = ranch.reconciler.handle_event(event, self._clock.get_time(ranch.ranch_id), is_overloaded)
         if other_downlinks := ranch.reconciler.other_downlinks:

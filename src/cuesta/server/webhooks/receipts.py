@@ -11,6 +11,7 @@ from cuesta.protocol.records import ClaimResult, Contact, ReceiptClaim, StorageL
 from cuesta.reconciler.ranch import Commands
 from cuesta.server.observability.logs import ThrottledWarning, logger
 from cuesta.server.observability.metrics import Metrics
+from cuesta.server.ranches.contact_writes import ContactWrites
 from cuesta.server.ranches.registry import LoadedRanch
 from cuesta.server.runtime.batching import Batcher
 from cuesta.server.runtime.ranch_batching import BATCH_LOCK_TIMEOUT_S, RanchBatcher
@@ -36,9 +37,11 @@ class Receipts:
         tasks: BackgroundTasks,
         metrics: Metrics,
         batch_interval_s: float,
+        contact_writes: ContactWrites | None = None,
     ) -> None:
         self._database = database
         self._fleet_key = fleet_key
+        self._contact_writes = contact_writes
         self._metrics = metrics
         self._result_counters = {
             result: metrics.receipt_claims.labels(result.value) for result in ClaimResult
@@ -75,6 +78,8 @@ class Receipts:
 
     async def _commit_escapes(self, batch: list[tuple[LoadedRanch, Contact]]) -> Sequence[bool]:
         contacts = [structs.replace(contact, ranch_id=ranch.ranch_id) for ranch, contact in batch]
+        if self._contact_writes:
+            await self._contact_writes.write_earlier_contacts({contact.dev_eui for contact in contacts})
         escaped_dev_euis = await write_contacts(self._database, contacts, BATCH_LOCK_TIMEOUT_S)
         for ranch, contact in batch:
             ranch.reconciler.resolve_escape(contact, contact.dev_eui in escaped_dev_euis)
