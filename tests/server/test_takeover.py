@@ -1,6 +1,7 @@
 """Three nodes under faults of processes and connections."""
 
 import asyncio
+import time
 
 import pytest
 import pytest_asyncio
@@ -129,13 +130,14 @@ async def test_a_write_that_stalled_in_an_api_worker_is_not_saved(harness, colla
     refusal_count = (await harness.get_metrics(node)).get(refusal_key, 0)
     head = (
         f"POST /v1/ranches/{collar.ranch_id}/release HTTP/1.1\r\nHost: node\r\n"
-        f"Authorization: Bearer {harness.cluster.secrets.admin_token}\r\n\r\n"
+        f"Authorization: Bearer {harness.cluster.secrets.admin_token}\r\n"
     )
     query = "SELECT count(*) FROM pg_locks WHERE pg_backend_pid() = ANY (pg_blocking_pids(pid))"
     _, writer = await asyncio.open_connection(*node.endpoint.listen_address.split(":"))
     async with connect_database(harness.cluster.database.url) as connection, connection.transaction():
         await connection.execute("SELECT FROM ranches WHERE ranch_id = $1 FOR NO KEY UPDATE", collar.ranch_id)
-        writer.write(head.encode())
+        # Without this header, a node that the previous test has just resumed would refuse the write at once.
+        writer.write(f"{head}Attempt-Time: {time.time()}\r\n\r\n".encode())
         await wait_until("the write waits for the ranch's lock", lambda: connection.fetchval(query))
         if stall == "pause":
             async with harness.inject_fault("pause", node):
