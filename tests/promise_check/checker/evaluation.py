@@ -1,0 +1,51 @@
+"""Applies every rule to a history.
+
+A rule is a function `check_*` of a module in `rules`. Its docstring names its promises, and it yields
+(is_met, details) for each case that it checks.
+"""
+
+from dataclasses import dataclass, field
+
+from tests.promise_check.checker.history import IncompleteHistoryError, RanchHistory, group_records
+from tests.promise_check.checker.rules import (
+    cluster,
+    delivery,
+    escapes,
+    events,
+    plans,
+    proofs,
+    requests,
+    status,
+)
+
+RANCH_RULE_MODULES = (requests, plans, delivery, status, escapes, events, proofs)
+
+
+@dataclass
+class RuleResult:
+    description: str
+    check_count: int = 0
+    violations: list = field(default_factory=list)
+
+
+def list_rules(*modules):
+    return [rule for module in modules for name, rule in vars(module).items() if name.startswith("check_")]
+
+
+def evaluate_rules(records):
+    """Return a `RuleResult` for each rule, by its name."""
+    if not records or records[-1]["kind"] != "end":
+        raise IncompleteHistoryError("the last record does not have the kind 'end'")
+    by_kind, by_ranch = group_records(records, "kind"), group_records(records, "ranch_id")
+    subjects = [("cluster", by_kind, list_rules(cluster))]
+    for ranch_id in (record["ranch_id"] for record in by_kind["ranch"]):
+        subjects.append((ranch_id, RanchHistory(by_ranch[ranch_id]), list_rules(*RANCH_RULE_MODULES)))
+    results = {}
+    for subject_name, subject, rules in subjects:
+        for rule in rules:
+            result = results.setdefault(rule.__name__, RuleResult(rule.__doc__))
+            for is_met, details in rule(subject):
+                result.check_count += 1
+                if not is_met:
+                    result.violations.append(f"{subject_name}: {details}")
+    return results

@@ -1,0 +1,77 @@
+"""Indexes the records of one ranch for the rules."""
+
+import math
+from collections import defaultdict
+
+from tests.promise_check.checker.plan_model import build_states
+
+# A collar's state is sampled four times a second, and a record is written after the event that it describes.
+TIME_TOLERANCE_S = 1.0
+
+
+class IncompleteHistoryError(Exception):
+    pass
+
+
+def group_records(records, field_name):
+    groups = defaultdict(list)
+    for record in records:
+        groups[record[field_name]].append(record)
+    return groups
+
+
+class RanchHistory:
+    def __init__(self, records):
+        self.records = group_records(records, "kind")
+        [self.setup], [self.final] = self.records["ranch"], self.records["final"]
+        self.saved_operations = [each for each in self.records["operation"] if each["status"] < 300]
+        self.states = build_states(self.setup["members"], self.saved_operations)
+        self.enforcements = group_records(self.records["enforcement"], "dev_eui")
+        accepted_times = {}
+        for webhook in self.records["webhook"]:
+            if webhook["status"] == 204:
+                accepted_times.setdefault(webhook["report_id"], webhook["time"])
+        # `accepted_at` is the time of a report's first 204, or infinity.
+        reports = [
+            report | {"accepted_at": accepted_times.get(report["report_id"], math.inf)}
+            for report in self.records["report"]
+        ]
+        self.reports = group_records(reports, "dev_eui")
+
+    def list_possible_states(self, start, end):
+        """Return each state that can have been the committed one between `start` and `end`."""
+        end_times = [state.answered_at for state in self.states[1:]] + [math.inf]
+        pairs = zip(self.states, end_times, strict=True)
+        return [state for state, ended_at in pairs if state.sent_at <= end and ended_at >= start]
+
+    def is_in_service(self, dev_eui, start, end):
+        states = self.list_possible_states(start - TIME_TOLERANCE_S, end + TIME_TOLERANCE_S)
+        return all(dev_eui in state.members for state in states)
+
+    def list_enforced_fences(self, dev_eui, start, end):
+        fences = [[]]
+        for record in self.enforcements[dev_eui]:
+            if record["time"] <= start - TIME_TOLERANCE_S:
+                fences = [record["rings"]]
+            elif record["time"] <= end + TIME_TOLERANCE_S:
+                fences.append(record["rings"])
+        return fences
+
+    def list_accepted_reports(self, dev_eui):
+        """Return the reports that got 204, and that the collar built while it was in service."""
+        return [
+            report
+            for report in self.reports[dev_eui]
+            if report["accepted_at"] < self.final["time"] - TIME_TOLERANCE_S
+            and self.is_in_service(dev_eui, report["time"], report["time"])
+        ]
+
+    def list_collar_reads(self, dev_eui):
+        """Return (read, item) for each read of the collar list that has the collar."""
+        reads = self.records["collars"]
+        return [(read, item) for read in reads for item in read["items"] if item["dev_eui"] == dev_eui]
+
+    def list_events(self, event_type, dev_eui=None):
+        return [
+            each for each in self.final["events"] if (each["type"], each["dev_eui"]) == (event_type, dev_eui)
+        ]

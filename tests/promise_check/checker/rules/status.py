@@ -1,0 +1,80 @@
+"""Rules for the status of collars. A ranch has one reader, so its reads are ordered."""
+
+from itertools import pairwise
+
+VERSION_FIELDS = ("desired_version", "due_version", "confirmed_version", "stored_version")
+RECEIPT_KINDS = ("confirmed", "stored")
+
+
+def check_shown_receipts(history):
+    """B3, P3: `confirmed_version` and `stored_version` are versions that the collar has acknowledged."""
+    for dev_eui in history.setup["members"]:
+        for read, item in history.list_collar_reads(dev_eui):
+            reports = [each for each in history.reports[dev_eui] if each["time"] <= read["time"]]
+            for kind in RECEIPT_KINDS:
+                if version := item[f"{kind}_version"]:
+                    is_sent = any([kind, version] in report["receipts"] for report in reports)
+                    yield is_sent, f"collar {dev_eui} at {read['time']}: {kind} {version}"
+
+
+def check_accepted_receipts(history):
+    """P3, NET1, ST1: a read after an acknowledgement's 204 shows at least that version."""
+    for dev_eui in history.setup["members"]:
+        reports = history.list_accepted_reports(dev_eui)
+        for read, item in history.list_collar_reads(dev_eui):
+            missing_receipts = {
+                (kind, version)
+                for report in reports
+                for kind, version in report["receipts"]
+                if report["accepted_at"] < read["sent_at"] and version > item[f"{kind}_version"]
+            }
+            yield not missing_receipts, f"collar {dev_eui} at {read['time']}: {missing_receipts=}"
+
+
+def check_monotonic_versions(history):
+    """B3, ST1: the four versions only rise."""
+    for dev_eui in history.setup["members"]:
+        for (_, earlier), (read, later) in pairwise(history.list_collar_reads(dev_eui)):
+            yield (
+                all(later[name] >= earlier[name] for name in VERSION_FIELDS),
+                f"collar {dev_eui} at {read['time']}",
+            )
+
+
+def check_status_regression(history):
+    """B3: while its versions stay the same, a collar keeps `has_due_fence` and the status `stored`."""
+    for dev_eui in history.setup["members"]:
+        for (_, earlier), (read, later) in pairwise(history.list_collar_reads(dev_eui)):
+            if all(later[name] == earlier[name] for name in VERSION_FIELDS):
+                has_regressed = earlier["has_due_fence"] > later["has_due_fence"]
+                has_regressed |= earlier["status"] == "stored" != later["status"]
+                yield not has_regressed, f"collar {dev_eui} at {read['time']}"
+
+
+def check_synced_status(history):
+    """B3: a collar is `synced` exactly if it has confirmed `desired_version`."""
+    for read in history.records["collars"]:
+        for item in read["items"]:
+            yield (
+                (item["status"] == "synced") == (0 < item["confirmed_version"] == item["desired_version"]),
+                item,
+            )
+
+
+def check_desired_versions(history):
+    """P1: a read after an edit shows at least its version as `desired_version` of the edit's collars."""
+    for operation in history.saved_operations:
+        if operation["name"] in ("edit", "pen", "release"):
+            version, groups = operation["response"]["version"], operation["response"]["changes"]["fences"]
+            for dev_eui in (dev_eui for group in groups for dev_eui in group["dev_euis"]):
+                for read, item in history.list_collar_reads(dev_eui):
+                    if read["sent_at"] > operation["time"]:
+                        yield item["desired_version"] >= version, f"collar {dev_eui} at {read['time']}"
+
+
+def check_flags(history):
+    """ST2: a healthy collar gets no flag of a defect."""
+    for read in history.records["collars"]:
+        for item in read["items"]:
+            details = f"collar {item['dev_eui']} at {read['time']}: {item['flags']}"
+            yield set(item["flags"]) <= {"never_heard", "no_valid_time"}, details

@@ -1,0 +1,125 @@
+"""Runs a reference collar, and sends its webhooks through the ingress."""
+
+import base64
+import copy
+import time
+
+from cuesta.protocol.report import decode_report
+from tests.reproductions.support.responses import send_request
+from tests.reproductions.support.shapes import SOUTH, WEST
+from tests.reproductions.support.times import format_time
+
+OUTSIDE_POSITION = (-900, -900)
+MAX_WEBHOOK_RETRY_COUNT = 8
+
+
+class CollarRunner:
+    """With `is_lossy`, uplinks are lost, delayed and replayed, and the collar reboots and rejoins."""
+
+    def __init__(self, client, animal, is_lossy, webhook_path):
+        self.client, self.run, self.generator = client, client.run, client.generator
+        self.animal, self.is_lossy, self.webhook_path = animal, is_lossy, webhook_path
+        self.cluster = client.ranch.cluster
+        self.max_payload_bytes = 11 if self.generator.random() < 0.1 else 51
+        self.recorded_state, self.sent_uplinks = None, []
+        self.offline_until = self.outside_until = 0
+
+    def run_collar(self):
+        next_uplink_at = time.time() + self.generator.uniform(0, 4)
+        while not self.run.are_collars_stopped.wait(0.25):
+            self.record_state()
+            if time.time() >= next_uplink_at:
+                next_uplink_at = time.time() + self.generator.uniform(3.5, 5)
+                self.move_animal()
+                self.exchange_frames()
+
+    def draw_event(self, probability):
+        return self.generator.random() < probability and not self.run.is_settling.is_set()
+
+    def draw_network_fault(self, probability):
+        return self.is_lossy and self.draw_event(probability)
+
+    def record_state(self):
+        self.animal.advance_timer()
+        active = self.animal.collar.flash.active
+        state = {"version": active.version, "rings": active.fence.rings}
+        if state != self.recorded_state:
+            self.client.write_record("enforcement", dev_eui=self.animal.dev_eui, **state)
+        self.recorded_state = state
+
+    def move_animal(self):
+        if self.draw_event(0.05):
+            self.outside_until = time.time() + self.generator.uniform(3, 25)
+        x, y = OUTSIDE_POSITION
+        if (rings := self.animal.collar.flash.active.fence.rings) and time.time() > self.outside_until:
+            longitudes, latitudes = zip(*rings[0], strict=True)
+            x, y = min(longitudes) - WEST + 130, max(latitudes) - SOUTH - 170
+        self.animal.position = x + self.generator.randrange(40), y + self.generator.randrange(40)
+
+    def exchange_frames(self):
+        if self.draw_network_fault(0.01):
+            self.offline_until = time.time() + self.generator.uniform(20, 90)
+        if self.draw_network_fault(0.01):
+            self.animal.collar.reboot()
+            self.animal.start_session()
+        uplink = self.animal.build_uplink(self.max_payload_bytes)
+        self.record_state()
+        if not self.draw_network_fault(1 if time.time() < self.offline_until else 0.08):
+            self.send_uplink(uplink, self.record_report(uplink))
+            self.receive_downlink()
+
+    def record_report(self, uplink):
+        report = decode_report(base64.b64decode(uplink["uplink_message"]["frm_payload"]))
+        receipts = [("confirmed", report.active and report.active.receipt)]
+        receipts += [("stored", receipt) for receipt in (report.stored, *report.earlier_stored)]
+        report_id = f"{self.animal.dev_eui}/{len(self.sent_uplinks)}"
+        self.sent_uplinks.append((uplink, report_id))
+        self.client.write_record(
+            "report",
+            report_id=report_id,
+            dev_eui=self.animal.dev_eui,
+            frame_counter=self.animal.frame_counter,
+            containment=report.active and report.active.containment.name.lower(),
+            receipts=[(kind, each.version) for kind, each in receipts if each and each.version and each.tag],
+        )
+        return report_id
+
+    def send_uplink(self, uplink, report_id):
+        start_thread, generator = self.run.start_thread, self.generator
+        if self.draw_network_fault(0.05):
+            start_thread(self.post_uplink, uplink, report_id, delay_s=generator.uniform(3, 40))
+            return
+        for index in range(generator.choice((0, 0, 2))):
+            duplicate = copy.deepcopy(uplink)
+            duplicate["uplink_message"]["rx_metadata"][0]["gateway_ids"]["gateway_id"] += f"-{index}"
+            start_thread(self.post_uplink, duplicate, report_id, delay_s=generator.uniform(0, 0.05))
+        # The collar's clock runs while the webhook is in progress.
+        thread = start_thread(self.post_uplink, uplink, report_id, MAX_WEBHOOK_RETRY_COUNT * self.is_lossy)
+        while thread.is_alive():
+            thread.join(0.25)
+            self.record_state()
+        if self.draw_network_fault(0.15):
+            start_thread(self.post_uplink, *generator.choice(self.sent_uplinks))
+
+    def post_uplink(self, uplink, report_id, retry_count=0):
+        sent_at = time.time()
+        status = self.post_webhook(uplink)
+        self.client.write_record("webhook", report_id=report_id, sent_at=sent_at, status=status)
+        if status != 204 and retry_count:
+            self.run.start_thread(self.post_uplink, uplink, report_id, retry_count - 1, delay_s=6)
+
+    def post_webhook(self, body):
+        url, token = self.cluster.descriptor["webhook_url"], self.cluster.descriptor["webhook_token"]
+        return send_request(url, token, "POST", self.webhook_path, body, timeout_s=4)[0]
+
+    def receive_downlink(self):
+        animal, mock = self.animal, self.cluster.mock
+        queue_length = len(mock.queues[animal.device_id])
+        if not (item := mock.pop_item(animal.device_id)):
+            return
+        self.client.write_record("downlink", dev_eui=animal.dev_eui, queue_length=queue_length)
+        if not self.draw_event(0.08):
+            animal.collar.receive_downlink(base64.b64decode(item["frm_payload"]), animal.advance_timer())
+            self.record_state()
+        event = {"end_device_ids": animal.build_identifiers(), "received_at": format_time(time.time())}
+        self.run.start_thread(self.post_webhook, event | {"downlink_sent": {"f_port": item["f_port"]}})

@@ -1,0 +1,128 @@
+"""A small history without a violation, to which every rule applies.
+
+One collar gets a fence, is split into a new herd, escapes and returns. An edit gets 429, and the ranch is
+released. Each record has a label, by which a test can change it.
+"""
+
+import json
+from datetime import UTC, datetime
+
+DEV_EUI = "02C0000000000001"
+RINGS = [[[0, 0], [100, 0], [0, 100]]]
+GEOMETRY = {"type": "Polygon", "coordinates": [[[0, 0], [0.001, 0], [0, 0.001], [0, 0]]]}
+
+
+def format_time(unix_time):
+    return unix_time and datetime.fromtimestamp(unix_time, UTC).isoformat()
+
+
+def build_record(kind, time, **fields):
+    return {"kind": kind, "ranch_id": "ranch", "time": time, "sent_at": time - 0.1, **fields}
+
+
+def build_operation(name, time, body, version=None, fences=()):
+    changes = {"id": name, "created_at": format_time(time), "fences": fences}
+    response = {"version": version, "changes": changes}
+    return build_record(
+        "operation", time, name=name, key=name, body=body, target={}, status=201, response=response
+    )
+
+
+def build_attempt(time, key, status, code=None):
+    outcome = {"code": code, "change_id": None if code else key, "retry_after": code and "1"}
+    return build_record("attempt", time, key=key, status=status, **outcome)
+
+
+def build_report(label, time, version, containment):
+    fields = {"dev_eui": DEV_EUI, "containment": containment, "receipts": [["confirmed", version]]}
+    return {
+        f"{label} report": build_record("report", time, report_id=label, **fields),
+        f"{label} webhook": build_record("webhook", time + 0.2, report_id=label, status=204),
+    }
+
+
+def build_collar(version, containment):
+    versions = dict.fromkeys(("desired_version", "due_version", "confirmed_version"), version)
+    status = {"stored_version": 0, "status": "synced", "has_due_fence": True, "flags": []}
+    return {"dev_eui": DEV_EUI, "herd_id": "calves", "containment": containment, **versions, **status}
+
+
+def build_herd(herd_id):
+    return {
+        "id": herd_id,
+        "readiness": "ready",
+        "current_edit": {"geometry": GEOMETRY},
+        "scheduled_edits": [],
+    }
+
+
+def build_proof_edit(version, rings, start, end):
+    times = dict.fromkeys(("due_from", "possible_from"), format_time(start))
+    times |= dict.fromkeys(("due_until", "possible_until"), format_time(end))
+    return {
+        "rings": rings,
+        "assignments": [{"version": version, "receipts": [{"kind": "confirmed"}], **times}],
+    }
+
+
+def build_sample_history():
+    """Return the records by label, in order. No two of them share an object."""
+    events = [
+        {"sequence": 1, "type": "animal_outside", "occurred_at": format_time(40), "dev_eui": DEV_EUI},
+        {"sequence": 2, "type": "ranch_released", "occurred_at": format_time(70), "dev_eui": None},
+    ]
+    escape = {
+        "kind": "escaped",
+        "started_at": format_time(40),
+        "ended_at": format_time(50),
+        "is_uncertain": False,
+    }
+    statement = {
+        "edits": [build_proof_edit(1, RINGS, 10, 70), build_proof_edit(2, [], 70, None)],
+        "incidents": [escape],
+    }
+    fence_group = {"dev_euis": [DEV_EUI], "after": {"geometry": GEOMETRY}}
+    records = {
+        "ranch": build_record(
+            "ranch", 1, members={DEV_EUI: "cows"}, event_types=["animal_outside"], is_lossy=False
+        ),
+        "attempt": build_attempt(10, "edit", 201),
+        "edit": build_operation("edit", 10, {"herd_id": "cows", "geometry": GEOMETRY}, 1, [fence_group]),
+        "repeated attempt": build_attempt(11, "edit", 201),
+        "downlink": build_record("downlink", 15, queue_length=1),
+        "activation": build_record("enforcement", 15, dev_eui=DEV_EUI, version=1, rings=RINGS),
+        **build_report("first", 20, 1, "contained"),
+        "split": build_operation("split", 25, {"id": "calves", "dev_euis": [DEV_EUI]}),
+        "herds": build_record("herds", 30, items=[build_herd("cows"), build_herd("calves")]),
+        "empty herd": build_operation("split", 32, {"id": "empty"}),
+        "join": build_operation("join", 35, {"dev_euis": [DEV_EUI]}) | {"target": {"herd_id": "calves"}},
+        **build_report("escape", 40, 1, "escaped"),
+        "escape read": build_record("collars", 45, items=[build_collar(1, "escaped")]),
+        **build_report("return", 50, 1, "contained"),
+        "return read": build_record("collars", 55, items=[build_collar(1, "contained")]),
+        "failed attempt": build_attempt(60, "refused", 503, "store_unavailable"),
+        "refused attempt": build_attempt(61, "refused", 429, "queue_full"),
+        "release": build_operation("release", 70, None, 2, [fence_group | {"after": None}]),
+        "removal": build_record("enforcement", 75, dev_eui=DEV_EUI, version=2, rings=[]),
+        **build_report("removal", 80, 2, "no_fence"),
+        "revocation": build_record("revocation", 81, token_id="token"),
+        "token use": build_record("token_use", 82, token_id="token", status=401),
+        "skewed read": build_record("skewed_read", 83, status=503),
+        **{
+            f"{kind} {event['sequence']}": build_record(kind, 85, event=event)
+            for kind in ("polled_event", "streamed_event")
+            for event in events
+        },
+        "final": build_record(
+            "final",
+            90,
+            collars=[build_collar(2, "no_fence")],
+            events=events,
+            change_ids=["edit", "split", "split", "join", "release"],
+        ),
+        "stored edit": build_record("stored_edit", 91, key="edit", edit={"version": 1, "geometry": GEOMETRY}),
+        "proof": build_record("proof", 92, dev_eui=DEV_EUI, statement=statement),
+        "notification": build_record("notification", 93, sequence=1),
+        "end": build_record("end", 94),
+    }
+    return json.loads(json.dumps(records))

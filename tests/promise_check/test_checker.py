@@ -1,0 +1,101 @@
+"""The checker accepts a correct history, and reports a planted violation of each rule."""
+
+import json
+import subprocess
+import sys
+from functools import reduce
+from operator import getitem
+from pathlib import Path
+
+import pytest
+
+from tests.promise_check.__main__ import run_command
+from tests.promise_check.checker.evaluation import evaluate_rules
+from tests.promise_check.sample_history import RINGS, build_sample_history, format_time
+
+FIRST_ASSIGNMENT = ("proof", "statement", "edits", 0, "assignments", 0)
+# For each rule, the path of a value in the sample history, and its replacement.
+PLANTED_VIOLATIONS = {
+    "check_revoked_tokens": (("token use", "status"), 200),
+    "check_skewed_nodes": (("skewed read", "status"), 200),
+    "check_internal_errors": (("failed attempt", "status"), 500),
+    "check_refusals": (("refused attempt", "retry_after"), None),
+    "check_outcome_per_key": (("repeated attempt", "change_id"), "other"),
+    "check_attempts_before_backpressure": (("failed attempt", "change_id"), "other"),
+    "check_release_admission": (("release", "status"), 429),
+    "check_change_list": (("final", "change_ids"), ["edit"]),
+    "check_stored_edits": (("stored edit", "edit", "geometry"), None),
+    "check_edit_versions": (("release", "response", "version"), 1),
+    "check_herd_plans": (("herds", "items", 1, "current_edit"), None),
+    "check_memberships": (("escape read", "items", 0, "herd_id"), "cows"),
+    "check_readiness": (("activation", "time"), 35),
+    "check_change_sets": (("release", "response", "changes", "fences"), []),
+    "check_fence_removals": (("join", "target", "herd_id"), "empty"),
+    "check_enforced_versions": (("removal", "version"), 0),
+    "check_enforced_fences": (("activation", "time"), 5),
+    "check_convergence": (("final", "collars", 0, "status"), "pending"),
+    "check_final_release": (("removal", "rings"), RINGS),
+    "check_queue_lengths": (("downlink", "queue_length"), 2),
+    "check_shown_receipts": (("return read", "items", 0, "confirmed_version"), 2),
+    "check_accepted_receipts": (("escape read", "items", 0, "confirmed_version"), 0),
+    "check_monotonic_versions": (("return read", "items", 0, "due_version"), 0),
+    "check_status_regression": (("return read", "items", 0, "has_due_fence"), False),
+    "check_synced_status": (("return read", "items", 0, "desired_version"), 2),
+    "check_desired_versions": (("escape read", "items", 0, "desired_version"), 0),
+    "check_flags": (("return read", "items", 0, "flags"), ["key_mismatch"]),
+    "check_escape_events": (("final", "events", 0, "type"), "battery_low"),
+    "check_extra_escape_events": (("escape report", "containment"), "contained"),
+    "check_shown_escapes": (("escape read", "items", 0, "containment"), "contained"),
+    "check_shown_returns": (("return read", "items", 0, "containment"), "escaped"),
+    "check_event_followers": (("streamed_event 2", "event", "sequence"), 3),
+    "check_release_events": (("final", "events", 1, "type"), "herd_ready"),
+    "check_notifications": (("notification", "sequence"), 2),
+    "check_proof_receipts": ((*FIRST_ASSIGNMENT, "receipts"), []),
+    "check_proof_enforcements": ((*FIRST_ASSIGNMENT, "possible_from"), None),
+    "check_proof_due_fences": ((*FIRST_ASSIGNMENT, "due_until"), format_time(30)),
+    "check_proof_escapes": (("proof", "statement", "incidents"), []),
+    "check_proof_returns": (("proof", "statement", "incidents", 0, "ended_at"), None),
+}
+
+
+def plant_violation(rule_name):
+    records = build_sample_history()
+    path, value = PLANTED_VIOLATIONS[rule_name]
+    reduce(getitem, path[:-1], records)[path[-1]] = value
+    return list(records.values())
+
+
+def write_history(directory, records):
+    path = directory / "history.jsonl"
+    path.write_text("".join(json.dumps(record) + "\n" for record in records))
+    return str(path)
+
+
+def test_every_rule_applies_to_the_correct_history_and_accepts_it():
+    results = evaluate_rules(list(build_sample_history().values()))
+    assert results.keys() == PLANTED_VIOLATIONS.keys()
+    assert {name: each for name, each in results.items() if each.violations or not each.check_count} == {}
+
+
+@pytest.mark.parametrize("rule_name", PLANTED_VIOLATIONS)
+def test_a_rule_reports_its_planted_violation(rule_name):
+    assert evaluate_rules(plant_violation(rule_name))[rule_name].violations
+
+
+def test_the_exit_status_distinguishes_correct_violating_and_incomplete_histories(tmp_path):
+    records = list(build_sample_history().values())
+    histories = [records, plant_violation("check_flags"), records[:-1]]
+    assert [run_command(["check", write_history(tmp_path, each)]) for each in histories] == [0, 1, 2]
+
+
+def test_the_checker_imports_nothing_from_the_backend(tmp_path):
+    program = "import runpy, sys; sys.modules['cuesta'] = None; "
+    program += "runpy.run_module('tests.promise_check', {}, '__main__')"
+    command = [
+        sys.executable,
+        "-c",
+        program,
+        "check",
+        write_history(tmp_path, build_sample_history().values()),
+    ]
+    subprocess.run(command, cwd=Path(__file__).parents[2], check=True)
