@@ -8,7 +8,6 @@ Bug: the read has expired every charge, so the node spends a second allowance.
 CONTROL=1: nothing reads `/metrics` during the step.
 """
 
-import os
 import time
 
 from tests.reproductions.support.chirpstack_mock import ChirpStackMock
@@ -17,8 +16,6 @@ from tests.reproductions.support.clocks import set_clock_offset, start_cluster_w
 from tests.reproductions.support.responses import send_request
 from tests.reproductions.support.shapes import build_polygon
 from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
-
-os.environ["FAKETIME_SKIP_CMDS"] = "postgres"
 
 
 def find_violations(cluster):
@@ -38,7 +35,9 @@ def find_violations(cluster):
     return site.find_violations()
 
 
-@mark_open_bug()
+@mark_open_bug(depends_on_timing=True)
 def test_wrong_node_clock_erases_airtime_charges():
-    with start_cluster_with_clock(mock_class=ChirpStackMock) as cluster:
+    with start_cluster_with_clock(
+        mock_class=ChirpStackMock, variables={"FAKETIME_SKIP_CMDS": "postgres"}
+    ) as cluster:
         assert_no_violations(find_violations(cluster))
