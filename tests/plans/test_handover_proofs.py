@@ -5,9 +5,11 @@ from datetime import UTC, datetime
 import pytest
 
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
+from cuesta.storage.maintenance.retention import prune_history
 from tests.plans.test_history import fetch_statement, list_fences
 from tests.support.api import HERD_ID
 from tests.support.live_herd import create_live_herd
+from tests.support.plans import DAY_S
 
 
 @pytest.fixture
@@ -42,8 +44,10 @@ async def test_a_stragglers_fences_are_possible_until_it_reports_them_closed(her
         ("NZ-1", "A", 1, 1),
         ("NZ-2", "A", 1, 1),
     }
-    assert await list_paddocks(herd, farmer.get_time(2.5)) == [{"A", "B", "C"}, {"C"}, {"C"}]
-    assert await list_paddocks(herd, farmer.get_time(3.5)) == [{"C"}] * 3
+    for retention_days in (9, 1.6):
+        await prune_history(herd.ranch.database, retention_days * DAY_S, herd.ranch.now)
+        assert await list_paddocks(herd, farmer.get_time(2.5)) == [{"A", "B", "C"}, {"C"}, {"C"}]
+        assert await list_paddocks(herd, farmer.get_time(3.5)) == [{"C"}] * 3
 
 
 @pytest.mark.parametrize(("paddock", "expected"), [("C", "C+B+A"), ("Far", "Far")])

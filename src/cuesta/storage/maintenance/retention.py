@@ -31,10 +31,15 @@ _SELECT_THRESHOLDS = """
         WHERE has_left AND greatest(first_version, confirmed) <= last_version
             AND (confirmed > 0 OR EXISTS (SELECT FROM contacts WHERE dev_eui = p.dev_eui))
     ) FROM periods p, LATERAL (
-        -- A handover can keep the fence of each version since `settled_version` open.
+        -- A handover can keep the fence of each version open since the one then settled.
         SELECT least(
             coalesce(max(version), 0),
-            (SELECT settled_version FROM contacts WHERE dev_eui = p.dev_eui AND capabilities IS NOT NULL)
+            (
+                SELECT (
+                    SELECT coalesce(max(version), 0) FROM settled_versions
+                    WHERE dev_eui = p.dev_eui AND reported_at < $2
+                ) FROM contacts WHERE dev_eui = p.dev_eui AND (capabilities, settled_version) IS NOT NULL
+            )
         ) AS confirmed FROM receipts
         WHERE dev_eui = p.dev_eui AND kind = 'confirmed' AND received_at < $2
     ) r, LATERAL (
@@ -114,6 +119,13 @@ _DELETE_INCIDENTS = """
     DELETE FROM incidents WHERE dev_eui IN (SELECT dev_eui FROM collars WHERE ranch_id = $1) AND ended_at < $2
 """
 
+_DELETE_SETTLED_VERSIONS = """
+    DELETE FROM settled_versions s USING collars c, LATERAL (
+        SELECT max(version) AS kept_version FROM settled_versions
+        WHERE dev_eui = c.dev_eui AND reported_at < $2
+    ) AS kept WHERE ranch_id = $1 AND s.dev_eui = c.dev_eui AND s.version < kept_version
+"""
+
 _DELETE_REQUESTS = "DELETE FROM decided_requests WHERE date_part('epoch', now() - decided_at) > $1"
 
 
@@ -135,6 +147,7 @@ async def prune_history(database: Database, retention_s: float, now: float | Non
     for ranch_id in ranch_ids:
         async with database.write(BULK_TIMEOUT_S) as connection:
             await connection.execute(_DELETE_INCIDENTS, ranch_id, cutoff)
+            await connection.execute(_DELETE_SETTLED_VERSIONS, ranch_id, cutoff)
     async with database.write(BULK_TIMEOUT_S) as connection:
         await connection.execute(_DELETE_REQUESTS, retention_s)
     return result
