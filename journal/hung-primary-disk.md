@@ -31,6 +31,10 @@ Patroni's watch on etcd has no timeout, and an etcd member with a hung disk stil
 uses that member would never see the new leader. The transfer therefore revokes all earlier leases: the request for a new
 one is a write, which times out and moves Patroni to another member.
 
+The failover then took 12 s, but the tester's release still took 35 s. Its session on the former primary was blocked in the
+flush, so the connection stayed open until the request timed out. A transaction that lasts over 5 s now tests its server with a
+barrier, whose failure closes the pool.
+
 A hung disk on a standby needed no change. Its WAL receiver stops replying, and the primary drops it after 5 s.
 
 ## Cost and limits

@@ -10,6 +10,8 @@ from pathlib import Path
 import pytest
 
 from cuesta.cluster.tasks import wait_until
+from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
+from cuesta.storage.errors import StoreUnavailableError
 from tests.support.cluster import RowWriter
 
 pytestmark = [
@@ -83,3 +85,12 @@ async def test_primary_with_a_slow_disk_is_kept(store):
             assert await store.database.find_primary() == index
         await writer.wait_for_commits()
         assert not await writer.find_lost_rows()
+
+
+async def test_transaction_on_a_hung_primary_fails_long_before_its_own_timeout(store):
+    async with Database(store.database.url) as database:
+        assert await database.can_commit()
+        async with inject_disk_fault(store, await store.database.find_primary(), HANG):
+            with pytest.raises(StoreUnavailableError):
+                async with asyncio.timeout(OBSERVATION_TIME_S), database.write(BULK_TIMEOUT_S):
+                    pass

@@ -44,7 +44,7 @@ def find_violations(cluster):
     data_directory = cluster.data_directory / name / "data"
     signal_processes(cluster.list_service_pids(name), signal.SIGKILL)
     time.sleep(0.3)
-    shutil.rmtree(data_directory)
+    shutil.rmtree(data_directory.rename(data_directory.with_name("removed")))
     label_paths = wait_until(lambda: list(data_directory.parent.glob("*/backup_label")), 60, 0.002)
     assert label_paths, "the copy did not start"
     if IS_CONTROL:

@@ -190,7 +190,10 @@ class Database:
     async def _use_primary(self, timeout_s: float | None) -> AsyncIterator[Primary]:
         try:
             async with asyncio.timeout(timeout_s):
-                yield await self._get_primary()
+                primary = await self._get_primary()
+                # Maintenance has no timeout, and must survive a barrier that its own writes delay.
+                with primary.monitor_server() if (timeout_s or 0) > TIMEOUT_S else nullcontext():
+                    yield primary
         except asyncpg.DataError as error:
             raise InvalidInputError(f"the database cannot store a value: {error}") from error
         except asyncpg.LockNotAvailableError as error:

@@ -8,8 +8,8 @@ therefore cannot vouch for a read from before a restart of the server.
 """
 
 import asyncio
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
 from typing import TYPE_CHECKING, Any, TypeAlias
 
 import asyncpg
@@ -142,6 +142,22 @@ class Primary:
         """Wait for a barrier that starts after this call. Concurrent callers share one."""
         if not await asyncio.shield(self._schedule_barrier()):
             raise ConnectionError(self._failure)
+
+    @contextmanager
+    def monitor_server(self) -> Iterator[None]:
+        """Run barriers during a long operation. A session on a hung disk never fails by itself."""
+
+        def run_barrier() -> None:
+            nonlocal timer
+            self._schedule_barrier()
+            timer = loop.call_later(HEARTBEAT_INTERVAL_S, run_barrier)
+
+        loop = asyncio.get_running_loop()
+        timer = loop.call_later(HEARTBEAT_INTERVAL_S, run_barrier)
+        try:
+            yield
+        finally:
+            timer.cancel()
 
     async def _send_heartbeats(self) -> None:
         """Otherwise an idle pool fails its first request after a failover, however much later that is."""
