@@ -1,11 +1,14 @@
 """The rendered configuration of production hosts."""
 
+import asyncio
 import itertools
 import json
 import re
+import ssl
 import stat
 import subprocess
 import sys
+from datetime import timedelta
 
 import pytest
 
@@ -15,7 +18,7 @@ from cuesta.cluster.network.ports import PortAllocator
 from cuesta.deploy.credentials import TlsIdentity
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import read_environment, read_state, write_service_files
-from cuesta.deploy.hosts.checks import list_untested_packages
+from cuesta.deploy.hosts.checks import list_load_balancer_problems, list_untested_packages
 from cuesta.deploy.hosts.installation import HOST_LINE_PATTERN, remove_other_releases, validate_host_directory
 from cuesta.deploy.hosts.rendering import remove_added_host, write_deployment
 from cuesta.deploy.hosts.rotation import advance_rotation
@@ -155,6 +158,34 @@ def test_hosts_at_adjacent_steps_of_a_rotation_accept_each_other(tmp_path):
         assert earlier[0] in later
         assert later[0] in earlier
     assert steps[0][0] not in steps[-1]
+
+
+def test_token_from_the_settings_is_rotated_once_it_has_left_them(tmp_path):
+    old_token = "a-token-of-the-operator"
+    (tmp_path / "settings.env").write_text(f"CUESTA_ADMIN_TOKEN={old_token}\n")
+    write_deployment(HOSTS, tmp_path, 443)
+    with pytest.raises(ClusterError, match="sets CUESTA_ADMIN_TOKEN"):
+        advance_rotation(tmp_path, "admin-token")
+    (tmp_path / "settings.env").write_text("")
+    for is_accepted in (True, True, False):
+        advance_rotation(tmp_path, "admin-token")
+        assert (old_token in render_backend_variables(tmp_path).values()) == is_accepted
+
+
+async def test_check_reports_each_load_balancer_that_is_down_or_about_to_expire(tmp_path, monkeypatch):
+    monkeypatch.setattr("cuesta.deploy.credentials.CERTIFICATE_VALIDITY", timedelta(days=1))
+    identity = TlsIdentity.generate(HOSTS)
+    (tmp_path / "public.pem").write_text(identity.certificate + identity.private_key)
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    context.load_cert_chain(tmp_path / "public.pem")
+    async with await asyncio.start_server(
+        lambda _, writer: writer.close(), HOSTS[0], 0, ssl=context
+    ) as server:
+        port = server.sockets[0].getsockname()[1]
+        [problem] = await list_load_balancer_problems(HOSTS[:1], port)
+        assert f"{HOSTS[0]}:{port} expires on" in problem
+    [problem] = await list_load_balancer_problems(HOSTS[:1], port)
+    assert "does not answer" in problem
 
 
 def test_installation_refuses_a_directory_that_is_not_for_the_host(tmp_path):

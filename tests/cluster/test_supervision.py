@@ -1,5 +1,6 @@
 """Start-up, restarts and shutdown of a local cluster."""
 
+import errno
 import json
 import signal
 import socket
@@ -32,6 +33,26 @@ async def test_crashed_services_restart_and_the_manifest_follows(create_config):
         _, _, body = await send_request(cluster.url)
         assert json.loads(cluster.manifest_path.read_text())["nodes"][0]["pid"] == body["pid"]
         assert not any(process.is_running() for process in old_processes)
+
+
+async def test_service_restarts_once_although_the_manifest_cannot_be_written(create_config):
+    async with LocalCluster(create_config(node_count=1)) as cluster:
+        [node] = cluster.nodes
+        publish_manifest, attempt_pids = node.on_spawn, []
+
+        def publish_at_third_attempt():
+            attempt_pids.append(node.pid)
+            if len(attempt_pids) < 3:
+                raise OSError(errno.ENOSPC, "No space left on device")
+            publish_manifest()
+
+        async def is_published():
+            return len(attempt_pids) == 3
+
+        node.on_spawn = publish_at_third_attempt
+        node.send_signal(signal.SIGKILL)
+        await wait_until("the manifest is written", is_published)
+        assert set(attempt_pids) == {json.loads(cluster.manifest_path.read_text())["nodes"][0]["pid"]}
 
 
 async def test_services_are_unprivileged_and_reachable_only_on_loopback(create_config):

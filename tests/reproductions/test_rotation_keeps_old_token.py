@@ -24,7 +24,7 @@ import subprocess
 from tests.reproductions.support.clusters import EXECUTABLE, create_cluster
 from tests.reproductions.support.responses import send_request
 from tests.reproductions.support.times import wait_until
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 HOSTS = ["127.0.0.11", "127.0.0.12", "127.0.0.13"]  # They are only written to files.
 
@@ -99,7 +99,6 @@ def find_violations(cluster):
         node.wait(30)
 
 
-@mark_open_bug()
 def test_rotation_keeps_old_token():
     with create_cluster() as cluster:
         assert_no_violations(find_violations(cluster))

@@ -49,6 +49,7 @@ async def run_checks() -> dict[str, list[str]]:
         "clocks": clocks,
         "replication": replication,
         "nodes": nodes,
+        "load balancers": await checks.list_load_balancer_problems(hosts, manifest.https_port),
         **database,
         "archive privacy": _check_archive(),
         "certificates": checks.list_expiring_certificates(layout.CONFIG_ROOT.glob("*/*.crt")),

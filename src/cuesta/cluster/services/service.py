@@ -76,6 +76,7 @@ class Service(ABC):
         """Start the service, unless it is supervised already, and wait until it is ready."""
         if self._supervisor is None:
             tree = await self._spawn_process()
+            self.on_spawn()
             maintenance = asyncio.create_task(self.run_maintenance())
             try:
                 await wait_until(f"{self.name} is ready (see {self.log_path})", self._check_startup)
@@ -128,7 +129,6 @@ class Service(ABC):
         with self.log_path.open("ab") as log:
             self._tree = ProcessTree(command, log, manifest_path=self.directory.parent / MANIFEST_NAME)
         await self._tree.wait_until_started()
-        self.on_spawn()
         return self._tree
 
     async def _check_startup(self) -> bool:
@@ -149,6 +149,16 @@ class Service(ABC):
                 tree = await self._spawn_process()
             except (ClusterError, OSError) as error:
                 logger.error("service_restart_failed", service=self.name, error=str(error))
+            else:
+                await self._announce_restart()
+
+    async def _announce_restart(self) -> None:
+        """`on_spawn` writes a file, which fails for as long as the disk is full."""
+        while self.pid:
+            with contextlib.suppress(OSError):
+                self.on_spawn()
+                return
+            await asyncio.sleep(RESTART_DELAY_S)
 
     async def _cancel_supervisor(self) -> None:
         if supervisor := self._supervisor:

@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import ssl
 import time
 from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
@@ -13,7 +14,7 @@ from typing import Any
 from cryptography import x509
 
 from cuesta.deploy.hosts.layout import PORTS
-from cuesta.deploy.probes import Client, fetch_json, query_value
+from cuesta.deploy.probes import PROBE_TIMEOUT_S, Client, fetch_json, query_value
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 
 MAX_CLOCK_OFFSET_S = 0.5
@@ -70,9 +71,30 @@ async def list_clock_offsets(config: DatabaseStartConfig) -> list[str]:
 
 
 def list_expiring_certificates(paths: Iterable[Path]) -> list[str]:
-    expiries = {path: x509.load_pem_x509_certificate(path.read_bytes()).not_valid_after_utc for path in paths}
-    deadline = datetime.now(UTC) + MIN_CERTIFICATE_VALIDITY
-    return [f"{path} expires on {expiry:%Y-%m-%d}" for path, expiry in expiries.items() if expiry < deadline]
+    return [problem for path in paths for problem in _check_expiry(str(path), path.read_bytes())]
+
+
+async def list_load_balancer_problems(hosts: list[str], https_port: int) -> list[str]:
+    """Each of `hosts` must accept connections, with a certificate that is not about to expire."""
+    problems = []
+    for host in hosts:
+        try:
+            certificate = await asyncio.to_thread(
+                ssl.get_server_certificate, (host, https_port), timeout=PROBE_TIMEOUT_S
+            )
+        except OSError as error:
+            problems.append(
+                f"{host}:{https_port} does not answer ({error}); see journalctl -u cuesta-nginx there"
+            )
+        else:
+            problems += _check_expiry(f"the certificate of {host}:{https_port}", certificate.encode())
+    return problems
+
+
+def _check_expiry(name: str, certificate: bytes) -> list[str]:
+    expiry = x509.load_pem_x509_certificate(certificate).not_valid_after_utc
+    is_expiring = expiry < datetime.now(UTC) + MIN_CERTIFICATE_VALIDITY
+    return [f"{name} expires on {expiry:%Y-%m-%d}"] if is_expiring else []
 
 
 async def _fetch_patroni_status(client: Client, host: str) -> dict[str, Any]:

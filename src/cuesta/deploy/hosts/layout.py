@@ -41,6 +41,7 @@ class HostManifest(msgspec.Struct, frozen=True):
     """The account and configuration directory of each unit, in the order of installation."""
     added_hosts: list[str] = []
     """Those that run only a backend node."""
+    https_port: int = 443
 
 
 def rebase_path(root: Path, host_path: Path) -> Path:

@@ -123,7 +123,12 @@ def _write_host_directory(
 ) -> Path:
     unit_accounts = {unit.name: unit.account for unit in units}
     manifest = layout.HostManifest(
-        version("cuesta"), list(deployment.hosts), address, unit_accounts, list(deployment.added_hosts)
+        version("cuesta"),
+        list(deployment.hosts),
+        address,
+        unit_accounts,
+        list(deployment.added_hosts),
+        deployment.https_port,
     )
     owners = [unit for unit in units if unit.name == unit.account]
     public_files = {

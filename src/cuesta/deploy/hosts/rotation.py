@@ -7,7 +7,9 @@ from typing import Literal
 from msgspec.structs import replace
 
 from cuesta.deploy.credentials import SECRET_BYTES, SECRETS_FILE, AlternateToken, Secrets
-from cuesta.deploy.files import read_state, write_state
+from cuesta.deploy.errors import ClusterError
+from cuesta.deploy.files import read_environment, read_state, write_state
+from cuesta.deploy.hosts.rendering import SETTINGS_FILE
 
 RotatableSecret = Literal["admin-token", "webhook-token", "node-token", "signing-key"]
 
@@ -26,6 +28,17 @@ def advance_rotation(output_directory: Path, secret: RotatableSecret) -> str:
     alternates = dict(current.alternate_tokens)
     value = getattr(current, name)
     alternate = alternates.pop(name, None)
+    settings, variable = read_environment(output_directory / SETTINGS_FILE), f"CUESTA_{name.upper()}"
+    if overrides := [each for each in (variable, f"{variable}_ALTERNATE") if each in settings]:
+        # The hosts use this value, so it must stay valid when the operator deletes the line.
+        write_state(
+            path, replace(current, alternate_tokens=alternates, **{name: settings.get(variable, value)})
+        )
+        raise ClusterError(
+            f"nothing was rotated, because {SETTINGS_FILE} sets {' and '.join(overrides)}, which overrides "
+            f"{SECRETS_FILE}. That file now has the {secret} in use: delete the setting, "
+            "and repeat this command"
+        )
     if secret == "signing-key":
         value = secrets.token_hex(SECRET_BYTES)
         instructions = "Render and install on every host. Proofs that the previous key signed stay valid."
