@@ -64,3 +64,32 @@ async def test_a_placeholder_or_shared_key_is_refused(ranch, key, count, code):
     assert [(row.status, row.notes[0].code) for row in preview.rows] == [("unusable", code)] * count
     collars = [{"dev_eui": dev_eui, "herd_id": HERD_ID, "key": key} for dev_eui in dev_euis]
     assert_problem(await ranch.send_request("POST", "/collars", {"collars": collars}), 422, code)
+
+
+async def test_the_key_of_a_registered_collar_is_refused_unless_that_collar_gives_it_up(ranch):
+    first, second, third = allocate_dev_euis(3)
+    ranch.token = (await ranch.admin.create_token("Eva", "owner")).token
+
+    async def register_keys(keys):
+        collars = [{"dev_eui": dev_eui, "herd_id": HERD_ID, "key": key} for dev_eui, key in keys.items()]
+        return await ranch.send_request("POST", "/collars", {"collars": collars, "confirm_key_change": True})
+
+    async def list_unusable_rows(keys):
+        content = "dev_eui,herd,key\n" + "".join(f"{each},{HERD_ID},{key}\n" for each, key in keys.items())
+        preview = await ranch.admin.import_collars(content.encode(), dry_run=True)
+        return {row.dev_eui for row in preview.rows if row.status == "unusable"}
+
+    await register_keys({first: KEY, second: KEY[::-1]})
+    for keys in ({third: KEY}, {first: KEY, third: KEY}, {second: KEY, third: KEY[::-1]}):
+        assert_problem(await register_keys(keys), 422, "duplicate_key", first)
+        assert await list_unusable_rows(keys) == keys.keys() - {first}
+    swapped_keys = {first: KEY[::-1], second: KEY}
+    assert not await list_unusable_rows(swapped_keys)
+    assert (await register_keys(swapped_keys)).status == 200
+
+
+async def test_the_export_of_a_transferred_collars_key_is_logged_in_its_new_ranch(server, ranch, other_ranch):
+    path = f"/v1/ranches/{ranch.id}/collars/{ranch.dev_euis[0]}/transfer"
+    await server.send_request("POST", path, {"ranch_id": other_ranch.id, "herd_id": HERD_ID})
+    await collect_items(ranch.admin.list_collar_keys())
+    assert await list_key_entries(other_ranch) == [("administrator", "keys_exported", other_ranch.id)]

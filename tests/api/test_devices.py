@@ -1,8 +1,10 @@
 """People with several ranches and devices, the staff, and the access log."""
 
 import asyncio
+import time
 
 from cuesta.cluster.tasks import wait_until
+from cuesta.storage.gateways.links import GatewayContact, write_gateway_contacts
 from cuesta.storage.people.tokens import NewToken, save_token
 from tests.support.api import (
     ADMIN_TOKEN,
@@ -150,3 +152,94 @@ async def test_commands_manage_people_and_staff_by_name(server, ranch, run_comma
     assert "role_changed" in await run_command(f"people log --ranch {ranch.id}")
     await run_command("staff remove IÑIGO")
     assert "revoked" in await run_command("staff log", 2)
+
+
+async def revoke_device(server, token, device):
+    reply = await server.send_request("DELETE", f"/v1/identity/devices/{device['id']}", token=token)
+    assert reply.status == 204
+
+
+async def test_a_revocation_reaches_another_ranch_when_the_new_device_joins_it(server, ranch, other_ranch):
+    first, phone = await join_both(server, ranch, other_ranch)
+    replacement = (await join_by_invitation(server, ranch, "farmer"))["token"]
+    await revoke_device(server, replacement, first)
+    finder = await add_device(server, phone["token"])
+    replacement = (await join_by_invitation(server, other_ranch, "viewer", replacement))["token"]
+    assert await get_roles(server, phone["token"]) == await get_roles(server, finder) == {}
+    assert await get_roles(server, replacement) == {ranch.id: "farmer", other_ranch.id: "viewer"}
+
+
+async def test_an_owner_who_poses_as_a_person_ends_no_access_to_another_ranch(server, ranch, other_ranch):
+    first, phone = await join_both(server, ranch, other_ranch)
+    impostor = (await join_by_invitation(server, ranch, "farmer"))["token"]
+    await revoke_device(server, impostor, first)
+    await join_by_invitation(server, other_ranch, "viewer", impostor, name="Neighbour")
+    await join_both(server, ranch, other_ranch)
+    assert await get_roles(server, phone["token"]) == {other_ranch.id: "viewer"}
+
+
+async def test_the_command_revokes_a_device_with_each_saved_login(server, ranch, other_ranch, run_command):
+    _, phone = await join_both(server, ranch, other_ranch)
+    for each, role in [(ranch, "farmer"), (other_ranch, "viewer")]:
+        code = (await each.admin.create_invitation("Eva", role)).code
+        await run_command(f"devices accept '{server.url}/console/#invitation={code}'")
+    output = await run_command(f"devices revoke {phone['id']}")
+    assert await get_roles(server, phone["token"]) == {}
+    for each in (ranch, other_ranch):
+        assert each.id in output
+        await run_command(f"herds list --ranch {each.id}")
+
+
+async def test_a_replaced_token_ends_and_its_successor_covers_what_it_created(server, ranch):
+    first = (await join_by_invitation(server, ranch, "farmer"))["token"]
+    laptop = await add_device(server, first)
+    second = await join_by_invitation(server, ranch, "farmer", first)
+    assert await get_roles(server, first) == {}
+    assert await get_roles(server, laptop) == {ranch.id: "farmer"}
+    await server.send_request("DELETE", f"/v1/ranches/{ranch.id}/tokens/{second['id']}")
+    assert await get_roles(server, laptop) == {}
+
+
+async def test_an_invitation_for_someone_else_replaces_a_sign_in_only_if_confirmed(server, ranch):
+    owner = (await join_by_invitation(server, ranch, "owner"))["token"]
+    options = {
+        "token": (await ranch.admin.create_invitation("Luis")).code,
+        "headers": {"Current-Token": owner},
+    }
+    path = "/v1/invitation/accept"
+    assert_problem(await server.send_request("POST", path, **options), 409, "person_change", "Luis (farmer)")
+    assert await get_roles(server, owner) == {ranch.id: "owner"}
+    reply = await server.send_request("POST", f"{path}?confirm_person_change=true", **options)
+    assert reply.json["name"] == "Luis"
+
+
+async def test_the_copy_of_a_token_is_logged_in_its_ranch(server, ranch, other_ranch):
+    await join_by_invitation(server, other_ranch, "farmer", ranch.token)
+    logged_ids = {each.details["token_id"] async for each in ranch.admin.people.list_access_log()}
+    assert logged_ids == {each.id async for each in ranch.admin.list_tokens()}
+
+
+async def test_nobody_gets_the_name_of_the_administrator(server, ranch):
+    for path in (f"/v1/ranches/{ranch.id}/tokens", "/v1/staff/invitations"):
+        assert_problem(
+            await server.send_request("POST", path, {"name": "Administrator"}), 422, "reserved_name"
+        )
+
+
+async def test_an_open_stream_gets_no_event_from_after_its_revocation(server, ranch):
+    phone = await join_by_invitation(server, ranch, "viewer")
+    builder = server.http_client.get(f"{server.url}/v1/ranches/{ranch.id}/events/stream")
+    async with builder.bearer_auth(phone["token"]).streamed_read_buffer_limit(1).build_streamed() as response:
+        assert response.status == 200
+        await server.send_request("DELETE", f"/v1/ranches/{ranch.id}/tokens/{phone['id']}")
+        edit = await ranch.move_herd()
+        assert edit.id not in await response.text()
+
+
+async def test_a_ranch_does_not_see_where_its_former_gateway_has_moved(server, ranch, other_ranch):
+    for each, age_s, location in [(ranch, 86_400, [1, 2]), (other_ranch, 0, [3, 4])]:
+        contact = GatewayContact(each.id, f"{ranch.id}-mast", time.time() - age_s, 0, *location, None)
+        await write_gateway_contacts(ranch.database, [contact])
+    for token, expected in [(ranch.token, [1, 2]), (ADMIN_TOKEN, [3, 4])]:
+        reply = await server.send_request("GET", f"/v1/ranches/{ranch.id}/gateways", token=token)
+        assert [each["location"] for each in reply.json["items"] if each["location"]] == [expected]

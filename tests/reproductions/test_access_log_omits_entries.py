@@ -13,7 +13,7 @@ import os
 
 from tests.reproductions.support.people import accept_invitation, create_invitation
 from tests.reproductions.support.ranches import Ranch
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -43,6 +43,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_access_log_omits_entries(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -20,7 +20,7 @@ import subprocess
 from tests.reproductions.support.clusters import EXECUTABLE
 from tests.reproductions.support.people import accept_invitation, call_api, create_invitation, get_read_status
 from tests.reproductions.support.ranches import Ranch
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -64,6 +64,5 @@ def find_violations(cluster):
         yield f"the command printed {output!r}, but the phone's reads of ranches A and B get {statuses}"
 
 
-@mark_open_bug()
 def test_cli_revokes_device_in_one_ranch(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -14,7 +14,7 @@ import urllib.request
 
 from tests.reproductions.support.ranches import Animal, Ranch
 from tests.reproductions.support.responses import OPENER
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -46,6 +46,5 @@ def find_violations(cluster):
         yield f"the registration of two collars with one key got {status}, without a warning"
 
 
-@mark_open_bug()
 def test_copied_collar_key_accepted(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

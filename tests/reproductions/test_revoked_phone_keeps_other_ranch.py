@@ -18,7 +18,7 @@ from tests.reproductions.support.people import accept_invitation, call_api, crea
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import send_request
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 DIALOG_SENTENCE = "It is signed out at once, and so is any device that was added from it."
 
@@ -71,6 +71,5 @@ def find_violations(cluster):
         yield "SEC3: the owner of ranch A has ended a person's access to ranch B"
 
 
-@mark_open_bug()
 def test_revoked_phone_keeps_other_ranch(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -69,8 +69,9 @@ class CuestaClient:
     async def get_identity(self) -> Identity:
         return await (self._root / "identity").get(Identity)
 
-    def list_own_devices(self) -> AsyncIterator[Device]:
-        return (self._root / "identity" / "devices").iterate(Page[Device])
+    def list_own_devices(self, revoked_by: list[str] | None = None) -> AsyncIterator[Device]:
+        """`revoked_by` selects the devices that one of those token ids has revoked in another ranch."""
+        return (self._root / "identity" / "devices").iterate(Page[Device], revoked_by=revoked_by)
 
     async def invite_own_device(self) -> Invitation:
         return await (self._root / "identity" / "invitations").write("POST", None, Invitation)

@@ -30,12 +30,13 @@ class Login(msgspec.Struct, frozen=True, omit_defaults=True):
     def is_valid_for(self, ranch_id: str) -> bool:
         return self.ranch_id in (ranch_id, None) or ranch_id in self.other_ranch_ids
 
+    def shares_deployment(self, other: "Login") -> bool:
+        return any({self.public_key, *self.previous_keys} & {other.public_key, *other.previous_keys})
+
     def has_same_scope(self, later: "Login") -> bool:
-        has_same_key = self.public_key is not None and self.public_key in (
-            later.public_key,
-            *later.previous_keys,
+        return self.ranch_id == later.ranch_id and (
+            self.shares_deployment(later) or self.token == later.token
         )
-        return self.ranch_id == later.ranch_id and (has_same_key or self.token == later.token)
 
 
 class _ClusterFile(msgspec.Struct):

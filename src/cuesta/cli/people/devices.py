@@ -2,18 +2,19 @@
 
 import asyncio
 import socket
+from http import HTTPStatus
 from typing import Annotated
 
 import typer
 
 from cuesta.cli.common.errors import CommandError
-from cuesta.cli.common.logins import Login, save_login
+from cuesta.cli.common.logins import Login, load_logins, save_login
 from cuesta.cli.common.session import Columns, Session, api_command
 from cuesta.cli.people.common import DeviceOption, print_invitation
 from cuesta.cli.ranch.account import log_in
 from cuesta.client.api import CuestaClient
 from cuesta.client.transport import ApiError, InvalidArgumentError, RetryPolicy, UnavailableError
-from cuesta.schema.people import CreatedToken, Device
+from cuesta.schema.people import CreatedToken, Device, Identity
 
 app = typer.Typer()
 
@@ -73,5 +74,35 @@ def accept_invitation(
 @api_command
 async def revoke_device(session: Session, device_id: str) -> None:
     """Revoke one of your devices in all the ranches of this one."""
+    identity = await session.client.get_identity()
     await session.client.revoke_own_device(device_id)
-    session.print_result({"revoked": device_id}, f"Revoked device {device_id}.")
+    identities = [identity]
+    logins = load_logins()
+    for login in logins if session.login in logins else ():
+        if login.token != session.login.token and login.shares_deployment(session.login):
+            identities += await _repeat_revocations(login, identity)
+    scopes = {
+        f"ranch {access.ranch_id}" if access.ranch_id else "the staff"
+        for each in identities
+        for access in (each, *each.ranches)
+    }
+    summary = (
+        f"Revoked device {device_id} in {' and '.join(sorted(scopes))}. "
+        "If it has access to another ranch, ask an owner of that ranch to revoke it there."
+    )
+    session.print_result({"revoked": device_id}, summary)
+
+
+async def _repeat_revocations(login: Login, revoker: Identity) -> list[Identity]:
+    """Revoke with `login` what `revoker` has revoked. Return its identity, unless its access has ended."""
+    token_ids = [access.token_id for access in (revoker, *revoker.ranches) if access.token_id]
+    async with CuestaClient(login.resolve_urls(), login.token) as client:
+        try:
+            identity = await client.get_identity()
+        except ApiError as error:
+            if error.problem.status == HTTPStatus.UNAUTHORIZED:
+                return []
+            raise
+        async for device in client.list_own_devices(token_ids):
+            await client.revoke_own_device(device.id)
+    return [identity]

@@ -19,7 +19,6 @@ from cuesta.storage.collars import collar_states, keys
 from cuesta.storage.collars.ear_tags import resolve_collar
 from cuesta.storage.collars.search import search_former_animals
 from cuesta.storage.edits.edit_records import Edit, fetch_edits
-from cuesta.storage.people.access_log import NewEntry, append_entries
 from cuesta.storage.plans.loading import load_collar_plans, load_plans
 
 router = create_router("collars")
@@ -98,9 +97,7 @@ async def list_collar_keys(
     """List the secret keys, of retired collars too. Whoever holds a key can forge that collar's receipts."""
     async with context.read_ranch(ranch_id) as ranch:
         key_lists = await keys.list_collar_keys(ranch, context.settings.fleet_key, cursor or "", limit + 1)
-    entry = NewEntry(ranch_id, caller.name, "keys_exported", ranch_id, {"count": min(len(key_lists), limit)})
-    async with context.database.write() as connection:
-        await append_entries(connection, [entry])
+    await keys.log_key_export(context.database, ranch_id, caller.name, list(key_lists)[:limit])
     items = await asyncio.to_thread(
         lambda: [
             CollarKey(dev_eui=dev_eui, key=key.hex(), former_keys=[each.hex() for each in former_keys])

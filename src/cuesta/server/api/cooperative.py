@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import Annotated, Literal
 
-from fastapi import Query
+from fastapi import Query, Request
 from fastapi.sse import EventSourceResponse
 from pydantic import Field
 
@@ -77,11 +77,14 @@ async def list_cooperative_events(
     "/events/stream", responses={200: {"content": {"text/event-stream": {}}}}, dependencies=STAFF_ONLY
 )
 async def stream_cooperative_events(
-    context: Context, query: Annotated[_StreamQuery, Query()], last_event_id: LastEventId = 0
+    context: Context,
+    request: Request,
+    query: Annotated[_StreamQuery, Query()],
+    last_event_id: LastEventId = 0,
 ) -> EventSourceResponse:
     """Stream all ranches' events for 30 s. Reconnect with `Last-Event-ID` to continue without a gap."""
     source = _SelectedEvents(context.database, await _convert_selection(context.database, query))
-    return await open_stream(context.event_polls, source, max(query.after, last_event_id))
+    return await open_stream(request, context.event_polls, source, max(query.after, last_event_id))
 
 
 async def _convert_selection(database: Database, selection: EventSelection) -> EventFilter:

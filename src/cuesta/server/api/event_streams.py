@@ -5,19 +5,21 @@ import time
 from collections.abc import AsyncIterator, Hashable
 from typing import Annotated, Protocol
 
-from fastapi import Header
+from fastapi import Header, Request
 from fastapi.sse import EventSourceResponse, format_sse_event
 from pydantic import Field
 
 from cuesta.schema.ranches import Event
+from cuesta.server.api.access import authorize_request
 from cuesta.server.api.event_polls import EncodedEvents, EventPolls
+from cuesta.server.api.problems import ProblemError
 from cuesta.storage.errors import StoreUnavailableError
 
 _MAX_SEQUENCE = 2**63 - 1
 _BATCH_SIZE = 1000
 _POLL_INTERVAL_S = 1.0
 _POLLS_PER_TASK = 5  # This bounds the polling after the last stream has closed.
-# The client then reconnects, which checks its token again and lets a node shut down.
+# The client then reconnects, which lets a node shut down.
 _STREAM_DURATION_S = 30.0
 
 SequenceNumber = Annotated[int, Field(ge=0, le=_MAX_SEQUENCE)]
@@ -31,15 +33,17 @@ class EventSource(Hashable, Protocol):
         """Return the next events by their numbers, in order."""
 
 
-async def open_stream(polls: EventPolls, source: EventSource, after: int) -> EventSourceResponse:
+async def open_stream(
+    request: Request, polls: EventPolls, source: EventSource, after: int
+) -> EventSourceResponse:
     # Read once before the response starts, so that a failure still has its status code.
     first = await asyncio.shield(polls.join_call(_read_batch, source, after))
-    messages = _generate_messages(polls, source, first)
+    messages = _generate_messages(request, polls, source, first)
     return EventSourceResponse(messages, headers={"Cache-Control": "no-store", "X-Accel-Buffering": "no"})
 
 
 async def _generate_messages(
-    polls: EventPolls, source: EventSource, first: EncodedEvents
+    request: Request, polls: EventPolls, source: EventSource, first: EncodedEvents
 ) -> AsyncIterator[bytes]:
     deadline = time.monotonic() + _STREAM_DURATION_S
     yield format_sse_event(retry=round(1000 * _POLL_INTERVAL_S)) + first.data
@@ -49,8 +53,19 @@ async def _generate_messages(
         await asyncio.wait([poll], timeout=remaining_s)
         if not poll.done() or not (batch := poll.result()):
             return
+        if batch.data and not await _has_same_access(request):
+            return
         after = batch.last_sequence
         yield batch.data
+
+
+async def _has_same_access(request: Request) -> bool:
+    accesses = request.state.accesses
+    try:
+        await authorize_request(request)
+    except (ProblemError, StoreUnavailableError):
+        return False
+    return bool(request.state.accesses == accesses)
 
 
 async def _poll_events(source: EventSource, after: int) -> EncodedEvents | None:

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from fastapi import Request
 from fastapi.sse import EventSourceResponse
 
 from cuesta.schema.base import DEFAULT_PAGE_SIZE, Page, RanchId
@@ -41,8 +42,12 @@ async def list_events(
 
 @router.get("/events/stream", responses={200: {"content": {"text/event-stream": {}}}})
 async def stream_events(
-    context: Context, ranch_id: RanchId, after: SequenceNumber = 0, last_event_id: LastEventId = 0
+    context: Context,
+    request: Request,
+    ranch_id: RanchId,
+    after: SequenceNumber = 0,
+    last_event_id: LastEventId = 0,
 ) -> EventSourceResponse:
     """Stream events for 30 s. Reconnect to any node with `Last-Event-ID` to continue without a gap."""
     source = _RanchEvents(context.database, ranch_id)
-    return await open_stream(context.event_polls, source, max(after, last_event_id))
+    return await open_stream(request, context.event_polls, source, max(after, last_event_id))

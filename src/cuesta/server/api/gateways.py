@@ -9,7 +9,7 @@ from msgspec import structs
 
 from cuesta.schema.base import Page, RanchId, ResourceId
 from cuesta.schema.gateways import DelayedHerd, Gateway, GatewayLoad, GatewayRequest
-from cuesta.server.api.access import OPERATOR_ONLY, STAFF_ONLY
+from cuesta.server.api.access import OPERATOR_ONLY, STAFF_ONLY, StaffCaller
 from cuesta.server.api.attempts import KeyedAttempt
 from cuesta.server.api.context import ApiContext, Context
 from cuesta.server.api.paging import Cursor
@@ -23,10 +23,11 @@ router = create_router("gateways", prefix="")
 
 
 @router.get(f"{RANCH_PATH}/gateways")
-async def list_ranch_gateways(context: Context, ranch_id: RanchId) -> Page[GatewayLoad]:
+async def list_ranch_gateways(context: Context, caller: StaffCaller, ranch_id: RanchId) -> Page[GatewayLoad]:
     """List the gateways that hear the ranch's collars, busiest first, in one page."""
     await ranch_records.get_ranch(context.database, ranch_id)
-    return Page(items=await fetch_gateway_loads(context, [ranch_id]), next_cursor=None)
+    items = await fetch_gateway_loads(context, [ranch_id], is_staff=caller.ranch_id is None)
+    return Page(items=items, next_cursor=None)
 
 
 @router.get("/gateways", dependencies=STAFF_ONLY)
@@ -46,10 +47,12 @@ async def put_gateway(
     return Gateway.model_validate(await records.put_gateway(context.database, gateway_id, changes, attempt))
 
 
-async def fetch_gateway_loads(context: ApiContext, ranch_ids: Sequence[str]) -> list[GatewayLoad]:
+async def fetch_gateway_loads(
+    context: ApiContext, ranch_ids: Sequence[str], *, is_staff: bool = True
+) -> list[GatewayLoad]:
     """Return the gateways in order of ranch, and then the busiest first."""
     times = {ranch_id: context.clock.get_time(ranch_id) for ranch_id in ranch_ids}
-    links = await records.list_links(context.database, times)
+    links = await records.list_links(context.database, times, is_staff=is_staff)
     views = await asyncio.gather(*map(context.live_view.get_ranch, ranch_ids))
     # A gateway whose first uplink has just arrived is known only to the owner.
     unstored_fields: dict[str, object] = {

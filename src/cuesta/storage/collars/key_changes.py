@@ -17,15 +17,22 @@ async def admit_keys(
     if not any(each.key for each in registrations):
         return
     rows = await ranch.connection.fetch(
-        "SELECT dev_eui, key FROM collars WHERE ranch_id = $1", ranch.ranch_id
+        "SELECT dev_eui, key, retired_at FROM collars WHERE ranch_id = $1", ranch.ranch_id
     )
     stored_keys = {row["dev_eui"]: row["key"] for row in rows}
-    holders: dict[bytes, str] = {}
-    async for batch in iterate_batches(registrations):
-        for each in batch:
-            if each.key and each.key != stored_keys.get(each.dev_eui):
-                _check_new_key(each.dev_eui, each.key, holders.setdefault(each.key, each.dev_eui))
-    if changed_dev_euis := sorted(stored_keys.keys() & holders.values()):
+    new_keys = {
+        each.dev_eui: each.key
+        for each in registrations
+        if each.key and each.key != stored_keys.get(each.dev_eui)
+    }
+    # A collar that was registered under a mistyped DevEUI is retired, and its key is then free again.
+    holders = {
+        key: dev_eui for dev_eui, key, retired_at in rows if not retired_at and dev_eui not in new_keys
+    }
+    async for batch in iterate_batches(list(new_keys.items())):
+        for dev_eui, key in batch:
+            _check_new_key(dev_eui, key, holders.setdefault(key, dev_eui))
+    if changed_dev_euis := sorted(stored_keys.keys() & new_keys.keys()):
         _check_consent(changed_dev_euis[0], consent)
         entries = [
             NewEntry(ranch.ranch_id, author, "key_changed", dev_eui, {}) for dev_eui in changed_dev_euis

@@ -4,6 +4,8 @@ from functools import lru_cache
 
 from cuesta.protocol.tags import derive_collar_key
 from cuesta.storage.connection.batches import iterate_batches
+from cuesta.storage.connection.database import Database
+from cuesta.storage.people.access_log import NewEntry, append_entries
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
 _SELECT_KEYS = """
@@ -30,3 +32,15 @@ async def list_collar_keys(
         async for batch in iterate_batches(rows)
         for dev_eui, key, former_keys in batch
     }
+
+
+async def log_key_export(database: Database, ranch_id: str, author: str, dev_euis: list[str]) -> None:
+    """Log the export for `ranch_id`, and for each ranch to which one of the collars was transferred."""
+    async with database.write() as connection:
+        query = "SELECT ranch_id, count(*) FROM collars WHERE dev_eui = ANY ($1) GROUP BY ranch_id"
+        counts = {row["ranch_id"]: row["count"] for row in await connection.fetch(query, dev_euis)}
+        entries = [
+            NewEntry(each, author, "keys_exported", each, {"count": count})
+            for each, count in (counts | {ranch_id: len(dev_euis)}).items()
+        ]
+        await append_entries(connection, entries)

@@ -39,10 +39,11 @@ _UPSERT_GATEWAYS = f"""
         learned_downlink_limit = coalesce(excluded.learned_downlink_limit, stored.learned_downlink_limit)
 """
 _UPSERT_LINKS = f"""
-    INSERT INTO gateway_links AS stored (ranch_id, gateway_id, last_seen_at, last_preferred_at)
-    SELECT ranch_id, gateway_id, seen_at, preferred_at
-    FROM {_BATCH} JOIN ranches USING (ranch_id) ORDER BY 1, 2
+    INSERT INTO gateway_links AS stored (ranch_id, gateway_id, last_seen_at, last_preferred_at, last_location)
+    SELECT ranch_id, gateway_id, seen_at, preferred_at, coalesce(g.location, g.reported_location)
+    FROM {_BATCH} JOIN ranches USING (ranch_id) JOIN gateways g USING (gateway_id) ORDER BY 1, 2
     ON CONFLICT (ranch_id, gateway_id) DO UPDATE SET
+        last_location = excluded.last_location,
         last_seen_at = greatest(stored.last_seen_at, excluded.last_seen_at),
         last_preferred_at = greatest(stored.last_preferred_at, excluded.last_preferred_at)
 """

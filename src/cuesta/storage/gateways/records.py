@@ -33,20 +33,26 @@ _SELECT_LINKS = f"""
     ), pending AS (
         SELECT ranch_id, gateway_id, jsonb_object_agg(herd_id, count) AS counts FROM herd_counts GROUP BY 1, 2
     )
-    SELECT gateway_id, name, coalesce(location, reported_location), g.last_seen_at, ranch_id,
-        g.last_seen_at < now - {SILENCE_S},
+    SELECT gateway_id, name,
+        CASE WHEN $3 OR l.last_seen_at >= now - {SILENCE_S} THEN coalesce(location, reported_location)
+            ELSE last_location END,
+        g.last_seen_at, ranch_id, g.last_seen_at < now - {SILENCE_S},
         (SELECT count(*) FROM gateway_links WHERE gateway_id = g.gateway_id), coalesce(counts, '{{}}')
     FROM unnest($1::text[], $2::float8[]) AS times (ranch_id, now)
-    JOIN gateway_links USING (ranch_id) JOIN gateways g USING (gateway_id)
+    JOIN gateway_links l USING (ranch_id) JOIN gateways g USING (gateway_id)
     LEFT JOIN pending USING (ranch_id, gateway_id) ORDER BY ranch_id, gateway_id
 """
 
 
-async def list_links(database: Database, times: Mapping[str, float]) -> Sequence[LinkRecord]:
-    """List the gateways of the ranches whose present times are `times`."""
-    return [
-        LinkRecord(*row) for row in await database.fetch(_SELECT_LINKS, list(times), list(times.values()))
-    ]
+async def list_links(
+    database: Database, times: Mapping[str, float], *, is_staff: bool
+) -> Sequence[LinkRecord]:
+    """List the gateways of the ranches whose present times are `times`.
+
+    Only the staff sees where a gateway has moved since it last heard a ranch.
+    """
+    rows = await database.fetch(_SELECT_LINKS, list(times), list(times.values()), is_staff)
+    return [LinkRecord(*row) for row in rows]
 
 
 async def put_gateway(

@@ -1,6 +1,8 @@
 """Exchanges an invitation's code for a token."""
 
 from cuesta.storage.connection.database import Connection, Database
+from cuesta.storage.errors import ConflictError
+from cuesta.storage.people.devices import complete_revocations
 from cuesta.storage.people.tokens import TOKEN_COLUMNS, TokenRecord, lock_tokens, log_token_changes
 
 _IS_IN_FURTHER_RANCH = """token_hash = $1 AND grants_access(tokens)
@@ -19,6 +21,8 @@ async def accept_invitation(
     token_hash: bytes,
     device_name: str | None = None,
     current_token_hash: bytes | None = None,
+    *,
+    confirm_person_change: bool = False,
 ) -> TokenRecord | None:
     """Give an invitation its token. Return None if it has another one, or is no longer valid.
 
@@ -26,6 +30,8 @@ async def accept_invitation(
     """
     async with database.write() as connection:
         await lock_tokens(connection, None)
+        if current_token_hash and not confirm_person_change:
+            await _refuse_other_person(connection, code_hash, current_token_hash)
         rows = await connection.fetch(
             f"""UPDATE tokens SET token_hash = $2, device_name = coalesce($3, device_name)
             WHERE invitation_hash = $1 AND get_token_status(tokens) = 'invited' RETURNING {TOKEN_COLUMNS}""",
@@ -37,6 +43,8 @@ async def accept_invitation(
             await log_token_changes(connection, record.id, "invitation_accepted", [record])
         if rows and current_token_hash:
             await _transfer_ranches(connection, current_token_hash, token_hash, code_hash, device_name)
+            await _revoke_replaced_tokens(connection, current_token_hash, token_hash)
+            await complete_revocations(connection, token_hash)
         row = await connection.fetchrow(
             f"""SELECT {TOKEN_COLUMNS} FROM tokens WHERE invitation_hash = $1 AND token_hash = $2
             ORDER BY created_at LIMIT 1""",
@@ -44,6 +52,23 @@ async def accept_invitation(
             token_hash,
         )
     return TokenRecord(*row) if row else None
+
+
+async def _refuse_other_person(connection: Connection, code_hash: bytes, current_hash: bytes) -> None:
+    row = await connection.fetchrow(
+        """SELECT invited.name, invited.role, own.name AS current_name, own.role AS current_role
+        FROM tokens invited JOIN tokens own ON own.ranch_id IS NOT DISTINCT FROM invited.ranch_id
+        WHERE invited.invitation_hash = $1 AND get_token_status(invited) = 'invited'
+            AND own.token_hash = $2 AND grants_access(own) AND own.person_id <> invited.person_id""",
+        code_hash,
+        current_hash,
+    )
+    if row:
+        message = (
+            "the invitation is for {name} ({role}), and would replace this device's sign-in as "
+            "{current_name} ({current_role}); confirm_person_change is not set"
+        )
+        raise ConflictError(message.format(**row), "person_change", **row)
 
 
 async def _transfer_ranches(
@@ -59,14 +84,40 @@ async def _transfer_ranches(
         old_hash,
         new_hash,
     )
-    await connection.execute(
+    rows = await connection.fetch(
         f"""INSERT INTO tokens (
             ranch_id, person_id, name, role, expires_at, created_by, token_hash, invitation_hash, device_name
         )
         SELECT ranch_id, person_id, name, role, expires_at, token_id, $2, $3, $4
-        FROM tokens WHERE {_IS_IN_FURTHER_RANCH}""",
+        FROM tokens WHERE {_IS_IN_FURTHER_RANCH} RETURNING {TOKEN_COLUMNS}""",
         old_hash,
         new_hash,
         code_hash,
         device_name,
     )
+    for record in (TokenRecord(*row) for row in rows):
+        await log_token_changes(connection, record.created_by, "token_created", [record])
+
+
+async def _revoke_replaced_tokens(connection: Connection, old_hash: bytes, new_hash: bytes) -> None:
+    """End the device's old secret in the invited ranches, unless it can also be in use elsewhere.
+
+    The new token becomes the creator of what the old one created, so that revoking the device covers that.
+    """
+    await connection.execute(
+        """UPDATE tokens child SET created_by = successor.token_id
+        FROM tokens replaced JOIN tokens successor USING (person_id)
+        WHERE replaced.token_hash = $1 AND replaced.invitation_hash IS NOT NULL AND grants_access(replaced)
+            AND successor.token_hash = $2 AND child.created_by = replaced.token_id
+            AND child.token_id <> successor.token_id""",
+        old_hash,
+        new_hash,
+    )
+    rows = await connection.fetch(
+        f"""UPDATE tokens SET revoked_at = now()
+        WHERE token_hash = $1 AND invitation_hash IS NOT NULL AND grants_access(tokens)
+        RETURNING {TOKEN_COLUMNS}""",
+        old_hash,
+    )
+    for record in (TokenRecord(*row) for row in rows):
+        await log_token_changes(connection, record.id, "token_revoked", [record])

@@ -88,6 +88,9 @@ async def save_token(database: Database, token: NewToken, *, is_invitation: bool
         record = TokenRecord(*row)
         if record.status == "expired":
             raise InvalidInputError(f"expires_at ({record.expires_at}) is in the past")
+        if record.person_id == record.id and record.name.strip().casefold() == ADMINISTRATOR_NAME:
+            message = f"the name {record.name!r} is reserved for the administrator's token"
+            raise InvalidInputError(message, "reserved_name", name=record.name)
         action: Action = "invitation_created" if is_invitation else "token_created"
         await log_token_changes(connection, token.created_by, action, [record])
     return record

@@ -29,6 +29,12 @@ const PROBLEMS = {
     translate("This access is suspended after a restore of the server. Ask the cooperative to reinstate it."),
   invitation_used: () => translate("This invitation has already been used. Ask for a new one."),
   invitation_expired: () => translate("This invitation has expired. Ask for a new one."),
+  person_change: (parameters) =>
+    translate(
+      "This link is for {name}. Accepting it ends your sign-in as {current_name} on this device. If you made it for someone else, go back and send it to them.",
+      parameters,
+    ),
+  reserved_name: (parameters) => translate("The name {name} is reserved. Choose another.", parameters),
   forbidden: () => translate("Your role does not allow this."),
   not_found: () => translate("This no longer exists. Someone may have removed it."),
   invalid_request: (_, { errors }) => describeInvalidFields(errors),

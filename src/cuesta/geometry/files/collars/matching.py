@@ -119,6 +119,16 @@ def _refuse_unsafe_keys(rows: Sequence[CollarRow], registered: Sequence[Register
             message = "the key is a placeholder, which anyone can guess; leave it empty to derive one"
             row.leave_out("unusable", create_note("placeholder_key", message))
     _refuse_duplicates(rekeyed_rows, lambda row: row.key, "duplicate_key", "key")
+    claims = {row.key: row for row in _iterate_included(rekeyed_rows) if row.key}
+    active = {collar.dev_eui: collar for collar in registered if not collar.is_retired}
+    keeper_ids = list(active.keys() - {row.dev_eui for row in claims.values()})
+    while keeper_ids:  # The collar of a refused row keeps its own key too.
+        keeper = active[keeper_ids.pop()]
+        if (claim := claims.get(keeper.key or b"")) and claim.ranch_id == keeper.ranch_id:
+            del claims[keeper.key or b""]
+            message = f"collar {keeper.dev_eui} has the same key; each needs its own"
+            claim.leave_out("unusable", create_note("key_taken", message, dev_eui=keeper.dev_eui))
+            keeper_ids += active.keys() & {claim.dev_eui}
 
 
 def _refuse_tags_in_use(

@@ -2,7 +2,7 @@
 
 from typing import Annotated
 
-from fastapi import APIRouter, Header, Request
+from fastapi import APIRouter, Header, Query, Request
 
 from cuesta.schema.base import Name, Page, ResourceId
 from cuesta.schema.people import Access, CreatedToken, Device, Identity, Invitation, Token
@@ -22,6 +22,10 @@ _CurrentToken = Annotated[
     str | None,
     Header(alias="Current-Token", description="The device's token, whose ranches the new token takes over."),
 ]
+_RevokedBy = Annotated[
+    list[ResourceId] | None,
+    Query(description="Token ids. Selects the devices that one of them has revoked in another ranch."),
+]
 
 
 @router.get("")
@@ -30,10 +34,13 @@ async def get_identity(accesses: Accesses) -> Identity:
 
 
 @router.get("/devices")
-async def list_own_devices(context: Context, request: Request, accesses: Accesses) -> Page[Device]:
+async def list_own_devices(
+    context: Context, request: Request, accesses: Accesses, revoked_by: _RevokedBy = None
+) -> Page[Device]:
     """List the caller's devices in the ranches of this one, in one page."""
     items = []
-    for records in await devices.list_devices(context.database, hash_token(read_bearer_token(request))):
+    token_hash = hash_token(read_bearer_token(request))
+    for records in await devices.list_devices(context.database, token_hash, revoked_by):
         if valid_records := [record for record in records if record.status in ("active", "invited")]:
             items.append(_convert_device(valid_records, accesses))
     return Page(items=items, next_cursor=None)
@@ -70,6 +77,7 @@ async def accept_invitation(
     context: Context,
     request: Request,
     device_name: Name | None = None,
+    confirm_person_change: bool = False,
     current_token: _CurrentToken = None,
     key: IdempotencyKey = None,
 ) -> CreatedToken:
@@ -85,7 +93,12 @@ async def accept_invitation(
     secret = derive_secret(context, TOKEN_PREFIX, key, code)
     current_token_hash = hash_token(current_token) if current_token else None
     record = await invitations.accept_invitation(
-        context.database, hash_token(code), hash_token(secret), device_name, current_token_hash
+        context.database,
+        hash_token(code),
+        hash_token(secret),
+        device_name,
+        current_token_hash,
+        confirm_person_change=confirm_person_change,
     )
     if record is None:
         raise UnauthorizedError("the invitation has already been used", "invitation_used")

@@ -2,7 +2,7 @@
 
 import { createRandomId } from "../api.js";
 import { createButton, createErrorNotice, createHint } from "../components.js";
-import { createElement } from "../dom.js";
+import { createElement, setChildren } from "../dom.js";
 import { joinDetails } from "../format.js";
 import { createChoice, createForm, createInputField, createNameField } from "../forms.js";
 import { translate } from "../i18n.js";
@@ -50,15 +50,27 @@ export function createSignInPage(onSignedIn, error) {
 
 /** An invitation works once, so accepting it takes a button: a chat's link preview must not use it up. */
 export function createInvitationPage(code, onFinished) {
+  const confirmation = createElement("div");
+
+  function offerConfirmation(error) {
+    if (error.code === "person_change") {
+      const label = translate("Sign in as {name} instead", error.parameters);
+      setChildren(confirmation, createChoice({ type: "checkbox", name: "confirm" }, label));
+    }
+    throw error;
+  }
+
   async function acceptInvitation(formData) {
     // The stored key lets this device repeat the request after a lost response, even after a reload.
     const idempotencyKey = localStorage.getItem(INVITATION_REQUEST_KEY) ?? createRandomId();
     localStorage.setItem(INVITATION_REQUEST_KEY, idempotencyKey);
     const options = {
       headers: { "Idempotency-Key": idempotencyKey, "Current-Token": getToken() ?? "" },
-      query: { device_name: formData.get("name").trim() },
+      query: { device_name: formData.get("name").trim(), confirm_person_change: formData.has("confirm") },
     };
-    const created = await createClient(code).send("POST", ["invitation", "accept"], undefined, options);
+    const created = await createClient(code)
+      .send("POST", ["invitation", "accept"], undefined, options)
+      .catch(offerConfirmation);
     storeToken(created.token, true);
     localStorage.removeItem(INVITATION_REQUEST_KEY);
     await onFinished(created.ranch_id);
@@ -79,6 +91,7 @@ export function createInvitationPage(code, onFinished) {
         onSubmit: acceptInvitation,
       },
       createNameField(translate("Name of this device"), { value: joinDetails(deviceKind, system) }),
+      confirmation,
     ),
   );
 }

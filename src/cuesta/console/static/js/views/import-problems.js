@@ -66,6 +66,7 @@ export const IMPORT_PROBLEMS = {
   placeholder_key: () => translate("That key is a placeholder, which anyone can guess. Leave it empty."),
   key_change_forbidden: (parameters) =>
     translate("Only an owner can change the key of collar {dev_eui}.", parameters),
+  key_taken: (parameters) => translate("Collar {dev_eui} already has this key.", parameters),
   duplicate_key: (parameters) => translate("The same key is on line {line_number}.", parameters),
   invalid_request: () => translate("A name is too long, or has a character such as / that is not allowed."),
   plans_differ: (parameters) =>

@@ -20,7 +20,12 @@ export function createDevicesView(context) {
   const { api } = context.session;
   const poller = context.startPoller(() => api.listAll(["identity", "devices"]), POLL_INTERVAL_MS);
   const content = createStack();
-  const renderRow = (device) => createDeviceRow(context, device, ["identity", "devices", device.id]);
+  const renderRow = (device) =>
+    createDeviceRow(context, device, ["identity", "devices", device.id], [
+      translate(
+        "That applies to the ranches of this device. In any other ranch it stays signed in until you accept a new invitation to that ranch here, or an owner there revokes it.",
+      ),
+    ]);
   const update = () =>
     patchChildren(content, poller.data ? createList(poller.data.map(renderRow)) : createPlaceholder(poller));
   const addDevice = () => confirmNewDevice(context, { path: ["identity", "invitations"] });
@@ -46,7 +51,7 @@ export function createDeviceRow(context, device, path, consequences = []) {
 
   const revokeDevice = () =>
     confirmRevocation(context, translate("Revoke the access of {name}", { name }), path, [
-      translate("It is signed out at once, and so is any device that was added from it."),
+      translate("Its access here ends at once, and so does that of any device that was added from it."),
       ...consequences,
     ]);
   return createRow({
