@@ -11,7 +11,6 @@ from anyio.from_thread import start_blocking_portal
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import snap_point
-from tests.support.fences import KEY
 from tests.support.node_harness import start_harness
 from tests.support.shapes import convert_offset, make_polygon, make_rectangle
 from tests.support.uplinks import encode_uplink_copies
@@ -74,8 +73,9 @@ class ConsoleRanch:
 
     def add_collar(self, animal_id, herd_id):
         dev_eui = self.dev_euis[animal_id] = f"{next(_identifiers):016X}"
-        self._firmware[animal_id] = Collar(dev_eui, KEY, REFERENCE_CAPABILITIES)
-        collar = {"dev_eui": dev_eui, "animal_id": animal_id, "herd_id": herd_id, "key": KEY.hex()}
+        key = bytes.fromhex(dev_eui * 2)
+        self._firmware[animal_id] = Collar(dev_eui, key, REFERENCE_CAPABILITIES)
+        collar = {"dev_eui": dev_eui, "animal_id": animal_id, "herd_id": herd_id, "key": key.hex()}
         self.call_api("POST", "/collars", collars=[collar])
 
     def get_collar(self, animal_id):

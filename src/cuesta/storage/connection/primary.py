@@ -146,6 +146,7 @@ class Primary:
     @contextmanager
     def monitor_server(self) -> Iterator[None]:
         """Run barriers during a long operation. A session on a hung disk never fails by itself."""
+        timer: asyncio.TimerHandle
 
         def run_barrier() -> None:
             nonlocal timer
