@@ -7,6 +7,7 @@ import pytest
 
 from cuesta.domain.status import NO_FIX_TIMEOUT_S
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
+from cuesta.protocol.report import Containment
 from cuesta.schema.collars import CollarTransfer
 from cuesta.storage.collars import contacts
 from tests.support.api import HERD_ID, allocate_dev_euis
@@ -169,5 +170,6 @@ async def test_transferred_collar_is_not_inside_a_fence_with_the_same_version_nu
     await farmer.ranch.admin.transfer_collar(
         collars[0], CollarTransfer(ranch_id=neighbour.ranch.id, herd_id=HERD_ID)
     )
+    await neighbour.ranch.report_contact(collars[0], containment=Containment.CONTAINED, reported_version=1)
     answer = await neighbour.get_herd()
     assert (answer["inside_count"], answer["previous_count"]) == (3, 1)
