@@ -20,6 +20,8 @@ this works for a node that has lost its peers as well.
   look like a fault.
 - The network server gets a request without effect. Learning of a fault from failed enqueues would cost the first collars of a
   release a whole reporting interval.
+- Servers were first compared by URL. A tester's node reached its server through a proxy, so no peer seemed to reach it. They are now
+  named by the setting that configures them.
 - The first version refused API requests as soon as a peer's heartbeat looked better. An existing test then saw `/readyz` fail at
   the start of an outage, because that heartbeat was a second old. Both responses now wait for the same 4 s.
 

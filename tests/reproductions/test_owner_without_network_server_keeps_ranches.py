@@ -13,7 +13,7 @@ from types import SimpleNamespace
 from tests.reproductions.support.clusters import start_cluster
 from tests.reproductions.support.proxied_nodes import TcpProxy, create_owned_ranch, start_proxied_node
 from tests.reproductions.support.times import wait_until
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -37,7 +37,6 @@ def find_violations(cluster):
         proxy.is_connected.set()
 
 
-@mark_open_bug()
 def test_owner_without_network_server_keeps_ranches():
     with start_cluster() as cluster:
         assert_no_violations(find_violations(cluster))

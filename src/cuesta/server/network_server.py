@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 from functools import partial
-from urllib.parse import urljoin
+from urllib.parse import urljoin, urlsplit
 
 from cuesta.integrations.dialect import Dialect
 from cuesta.integrations.errors import (
@@ -53,7 +53,10 @@ class NetworkServer:
             ranch_broker_urls=settings.gateway_broker_urls,
         )
         self._queues = QueueClient(dialect, url, ranch_urls, key, ENQUEUE_TIMEOUT_S)
-        self.probes: dict[str, ServerProbe] = {}  # The key is the URL without its path.
+        self.probes: dict[str, ServerProbe] = {}  # The key is a name that is the same on every node.
+        self._probed_urls: set[str] = set()
+        self._configured_ranch_ids = sorted(ranch_urls)
+        self._has_host_per_ranch = "{" in urlsplit(url or "").netloc
         self._create_probe = partial(ServerProbe, dialect, key=key)
         # Group frames go through the broker, without the server's knowledge.
         self._has_broker = bool(settings.gateway_broker_url or settings.gateway_broker_urls)
@@ -92,8 +95,17 @@ class NetworkServer:
         return self._queues.get_url(ranch_id)
 
     def add_probes(self, ranch_ids: Iterable[str]) -> None:
-        urls = {urljoin(url, "/").rstrip("/") for url in set(map(self.get_url, ranch_ids)) if url}
-        self.probes |= {url: self._create_probe(url) for url in urls - self.probes.keys()}
+        """Add one probe for each host. Nodes can reach a server by different addresses."""
+        first_ranch_ids: dict[str, str] = {}
+        for ranch_id in (*self._configured_ranch_ids, *ranch_ids):
+            if url := self.get_url(ranch_id):
+                first_ranch_ids.setdefault(url, ranch_id)
+        for url, ranch_id in first_ranch_ids.items():
+            if (host_url := urljoin(url, "/").rstrip("/")) not in self._probed_urls:
+                self._probed_urls.add(host_url)
+                is_default = not (self._has_host_per_ranch or ranch_id in self._configured_ranch_ids)
+                name = "the network server" if is_default else f"the network server of {ranch_id}"
+                self.probes[name] = self._create_probe(host_url)
 
     async def fetch_counters(
         self, ranch_id: str, dev_euis: list[str]
