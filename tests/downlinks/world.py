@@ -9,6 +9,7 @@ from unittest.mock import patch
 
 from msgspec import structs
 
+from cuesta.domain.report_order import MAX_WEBHOOK_LATENCY_S
 from cuesta.lorawan.airtime import compute_downlink_airtime_s
 from cuesta.lorawan.events import Reception, Uplink
 from cuesta.lorawan.multicast import MulticastFrame
@@ -19,7 +20,6 @@ from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import PORT, decode_fragment
 from cuesta.protocol.records import CollarRecord
 from cuesta.reconciler.airtime.ledger import AirtimeAccount, Charges
-from cuesta.reconciler.collars.uplink_order import MAX_WEBHOOK_LATENCY_S
 from cuesta.reconciler.links.windows import find_window
 from cuesta.reconciler.settings import DeliverySettings, EncodingName
 from tests.downlinks.airtime import Charge, Frame, find_uncharged_frame, is_durably_charged

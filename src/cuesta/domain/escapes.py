@@ -15,14 +15,21 @@ from operator import attrgetter
 
 from msgspec import structs
 
+from cuesta.domain.report_order import (
+    MAX_PROVEN_FRAME_GAP,
+    MAX_WEBHOOK_DELAY_S,
+    find_sequence_start,
+    fits_between,
+    get_frame_gap,
+    is_ambiguous,
+    is_in_sequence,
+    is_ordered,
+    is_proven_later,
+    is_successor,
+)
 from cuesta.protocol.fence import Point
-from cuesta.protocol.records import MAX_FRAME_GAP, Arrival, ContainmentReport
+from cuesta.protocol.records import Arrival, ContainmentReport
 
-# A live uplink interrupts a replay sooner than this, which is four idle report intervals minus their jitter.
-_MIN_LIVE_DURATION_S = 1080.0
-# After a longer gap, a higher counter can be an old one from before a counter reset that went unnoticed.
-_MAX_PROVEN_FRAME_GAP = 4
-_MAX_DELAY_S = 3600.0  # A report of unknown order can have been sent this long before its time in the log.
 _get_sort_key = attrgetter("reported_at", "frame_counter", "digest")
 
 
@@ -40,7 +47,7 @@ class Escape:
     def may_end_before(self, report: ContainmentReport) -> bool:
         """Return whether the backend can have accepted and forgotten a return between `last` and `report`."""
         was_unknown = self.first.may_precede_lost_return and self.last.may_precede_lost_return
-        return was_unknown and _get_frame_gap(self.last, report) != 1
+        return was_unknown and get_frame_gap(self.last, report) != 1
 
     def is_continued_by(self, report: ContainmentReport) -> bool:
         """Return whether the escaped `report`, which follows `last` in the log, belongs to this escape."""
@@ -52,15 +59,15 @@ class Escape:
             and report.session == self.last.session
         )
         if were_old or Arrival.UNORDERED in estimated_arrivals or self.may_end_before(report):
-            return _get_frame_gap(self.last, report) == 1
-        return Arrival.LATEST not in estimated_arrivals or _is_successor(self.last, report)
+            return get_frame_gap(self.last, report) == 1
+        return Arrival.LATEST not in estimated_arrivals or is_successor(self.last, report)
 
     def may_include(self, report: ContainmentReport) -> bool:
         """Return whether the collar can have sent `report`, whose order is unknown, during this escape."""
         return (
             report.session == self.last.session
             and max(report.arrived_at, report.reported_at) >= self.first.reported_at
-            and report.reported_at <= (self.ended_at or math.inf) + _MAX_DELAY_S
+            and report.reported_at <= (self.ended_at or math.inf) + MAX_WEBHOOK_DELAY_S
         )
 
 
@@ -103,25 +110,25 @@ class ContainmentLog:
         anchors = [each for each in self._reports if each.is_escaped or each.arrival is not Arrival.UNORDERED]
         is_old = report.arrival is Arrival.OLD
         is_restamped = is_old and report.is_time_estimated
-        is_recent = report.arrived_at - report.reported_at < _MAX_DELAY_S
+        is_recent = report.arrived_at - report.reported_at < MAX_WEBHOOK_DELAY_S
         candidates = []
         for before, after in pairwise([None, *anchors, None]):
             neighbours = list(filter(None, (before, after)))
             min_time = math.nextafter(before.reported_at, math.inf) if before else 0
             max_time = math.nextafter(after.reported_at, 0) if after else math.inf
             time = min(max(report.reported_at, min_time), max_time)
-            is_ordered = not is_restamped and _is_ordered(before, report, after)
+            is_in_order = not is_restamped and is_ordered(before, report, after)
             # A counter reset with a clock step also gives a lower counter and an earlier timestamp.
-            fills_gap = _is_successor(before, report) and _is_successor(report, after)
-            is_confirmed = is_old or (is_ordered and is_recent and (fills_gap or not report.is_escaped))
+            fills_gap = is_successor(before, report) and is_successor(report, after)
+            is_confirmed = is_old or (is_in_order and is_recent and (fills_gap or not report.is_escaped))
             arrival = Arrival.OLD if is_confirmed else Arrival.LATE
-            is_plausible = is_ordered and (is_old or is_recent)
+            is_plausible = is_in_order and (is_old or is_recent)
             if is_plausible and time == report.reported_at and report.arrival is not Arrival.UNORDERED:
                 return structs.replace(report, arrival=arrival)
-            fits_counters = (is_old or not report.is_escaped) and _fits_between(before, report, after)
-            if (is_ordered or fits_counters) and (is_old or (before and after)):
-                distance = min(abs(_get_frame_gap(report, each)) or math.inf for each in neighbours)
-                candidates.append((not is_ordered, distance, time, arrival))
+            fits_counters = (is_old or not report.is_escaped) and fits_between(before, report, after)
+            if (is_in_order or fits_counters) and (is_old or (before and after)):
+                distance = min(abs(get_frame_gap(report, each)) or math.inf for each in neighbours)
+                candidates.append((not is_in_order, distance, time, arrival))
         if not candidates:
             time = report.reported_at if is_old else max(report.reported_at, report.arrived_at)
             return structs.replace(
@@ -137,9 +144,9 @@ class ContainmentLog:
         possible_returns: list[ContainmentReport] = []
         possibly_newest: list[ContainmentReport] = []  # These escaped reports have no proven successor.
         for report in self._reports:
-            live_since = _find_sequence_start([*possible_returns, report])
+            live_since = find_sequence_start([*possible_returns, report])
             possibly_newest = [
-                each for each in possibly_newest if not _is_proven_later(each, report, live_since)
+                each for each in possibly_newest if not is_proven_later(each, report, live_since)
             ]
             if not report.is_escaped and (
                 possibly_newest or (current and not self._can_end(report, current, possible_returns))
@@ -183,15 +190,13 @@ class ContainmentLog:
 
     def _is_uncertain(self, escape: Escape) -> bool:
         if end := escape.end:
-            is_near = _get_frame_gap(escape.last, end) <= _MAX_PROVEN_FRAME_GAP
-            if escape.may_end_before(end) or not (is_near and _is_in_sequence(escape.last, end)):
+            is_near = get_frame_gap(escape.last, end) <= MAX_PROVEN_FRAME_GAP
+            if escape.may_end_before(end) or not (is_near and is_in_sequence(escape.last, end)):
                 return True
         elif escape.ended_at is not None:
             return True
         return any(
-            escape.may_include(each)
-            for each in self._reports
-            if each.is_time_estimated or _is_ambiguous(each)
+            escape.may_include(each) for each in self._reports if each.is_time_estimated or is_ambiguous(each)
         )
 
     def _share_stored_escape(self, first: ContainmentReport, second: ContainmentReport) -> bool:
@@ -207,7 +212,7 @@ class ContainmentLog:
         return not starts_other and escape.is_continued_by(report)
 
     def _add_member(self, report: ContainmentReport, escape: Escape) -> None:
-        escape.is_uncertain |= report is not escape.first and not _is_in_sequence(escape.last, report)
+        escape.is_uncertain |= report is not escape.first and not is_in_sequence(escape.last, report)
         escape.last = report
         escape.position = escape.position or report.position
         if (stored := self._escapes_by_digest.get(report.digest)) and stored.first == report:
@@ -221,57 +226,13 @@ def _is_movable(report: ContainmentReport) -> bool:
     return is_undated or report.arrival in (Arrival.OLD, Arrival.LATE)
 
 
-def _is_ambiguous(report: ContainmentReport) -> bool:
-    """Return whether `report` can be a replay as well as a live report after a counter reset."""
-    return report.arrival not in (Arrival.HIGHEST, Arrival.OLD)
-
-
-def _is_in_sequence(earlier: ContainmentReport, later: ContainmentReport) -> bool:
-    return _get_frame_gap(earlier, later) > 0 and later.timestamp >= earlier.timestamp
-
-
-def _is_ordered(
-    before: ContainmentReport | None, report: ContainmentReport, after: ContainmentReport | None
-) -> bool:
-    """Return whether this order needs no counter reset, no clock step and no session that resumes."""
-    if before and after and before.session == after.session != report.session:
-        return False
-    return all(
-        _is_in_sequence(first, second)
-        if first.session == second.session
-        else first.timestamp < second.timestamp
-        for first, second in pairwise(filter(None, (before, report, after)))
-    )
-
-
-def _find_sequence_start(reports: list[ContainmentReport]) -> float:
-    """Return the arrival time from which the last of `reports` are in sequence without an interruption."""
-    for later, earlier in pairwise(reversed(reports)):
-        if not _is_in_sequence(earlier, later):
-            return later.arrived_at
-    return reports[0].arrived_at
-
-
-def _is_proven_later(escaped: ContainmentReport, report: ContainmentReport, live_since: float) -> bool:
-    """Return whether `report`, whose sequence began to arrive at `live_since`, was sent after `escaped`."""
-    if report.version > escaped.version or (report.is_answer and report.arrived_at > escaped.arrived_at):
-        return True
-    is_in_sequence = _is_in_sequence(escaped, report)
-    if report.arrived_at - max(live_since, escaped.arrived_at) >= _MIN_LIVE_DURATION_S:
-        return is_in_sequence or report.arrival is Arrival.HIGHEST
-    if escaped.arrival is Arrival.OLD:  # Its timestamp can be that of a replay.
-        is_in_sequence = _get_frame_gap(escaped, report) > 0
-    is_near = _get_frame_gap(escaped, report) <= _MAX_PROVEN_FRAME_GAP
-    return is_in_sequence and is_near and not (_is_ambiguous(escaped) or _is_ambiguous(report))
-
-
 def _is_probable_return(last: ContainmentReport, inside: ContainmentReport, after: ContainmentReport) -> bool:
     if not inside.is_inside:
         return False
-    if _is_ambiguous(inside):  # No further inside report can replace it if the next fence is not enforced.
-        return not (after.is_inside or after.is_escaped) and _fits_between(last, inside, after)
-    is_ordered = not inside.is_time_estimated and _is_ordered(last, inside, after)
-    return is_ordered or _fits_between(last, inside, after)
+    if is_ambiguous(inside):  # No further inside report can replace it if the next fence is not enforced.
+        return not (after.is_inside or after.is_escaped) and fits_between(last, inside, after)
+    is_in_order = not inside.is_time_estimated and is_ordered(last, inside, after)
+    return is_in_order or fits_between(last, inside, after)
 
 
 def _may_separate(last: ContainmentReport, inside: ContainmentReport, after: ContainmentReport) -> bool:
@@ -280,30 +241,7 @@ def _may_separate(last: ContainmentReport, inside: ContainmentReport, after: Con
         return last.version < (inside.version or after.version) <= after.version
     if last.session == after.session != inside.session:
         return False
-    if _fits_between(last, inside, after):
+    if fits_between(last, inside, after):
         return True
     repeats_counter = (inside.session, inside.frame_counter) == (last.session, last.frame_counter)
-    return repeats_counter or inside.arrival is Arrival.HIGHEST or _is_ambiguous(last) or _is_ambiguous(after)
-
-
-def _get_frame_gap(earlier: ContainmentReport, later: ContainmentReport) -> int:
-    """Return the difference of the frame counters, or 0 if the sessions differ."""
-    return later.frame_counter - earlier.frame_counter if later.session == earlier.session else 0
-
-
-def _is_successor(earlier: ContainmentReport | None, later: ContainmentReport | None) -> bool:
-    if earlier is None or later is None:
-        return False
-    return 0 < _get_frame_gap(earlier, later) <= MAX_FRAME_GAP and later.version >= earlier.version
-
-
-def _count_restarts(*reports: ContainmentReport | None) -> int:
-    return sum(_get_frame_gap(earlier, later) <= 0 for earlier, later in pairwise(filter(None, reports)))
-
-
-def _fits_between(
-    before: ContainmentReport | None, report: ContainmentReport, after: ContainmentReport | None
-) -> bool:
-    """Return whether `report` is in sequence with a neighbour, and implies no further rejoin or reset."""
-    is_in_sequence = _is_successor(before, report) or _is_successor(report, after)
-    return is_in_sequence and _count_restarts(before, report, after) == _count_restarts(before, after)
+    return repeats_counter or inside.arrival is Arrival.HIGHEST or is_ambiguous(last) or is_ambiguous(after)

@@ -9,12 +9,12 @@ challenge proves that a report is from after the latest escape and the latest re
 
 from zlib import crc32
 
+from cuesta.domain.report_order import MIN_RESTART_DURATION_S
 from cuesta.protocol.fence import MAX_VERSION
 from cuesta.protocol.fragment import NO_HINT, Fragment, Transfer, TransferPlan, encode_fragment
 from cuesta.protocol.records import CollarRecord, StorageLoss
 from cuesta.protocol.report import Containment, Report
 from cuesta.reconciler.collars.state import CollarState
-from cuesta.reconciler.collars.uplink_order import MIN_RESTART_DURATION_S
 
 # This interval limits the versions that a collar consumes if no reissue helps it.
 MIN_REISSUE_INTERVAL_S = 6 * 3600.0

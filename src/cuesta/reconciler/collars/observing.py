@@ -7,13 +7,13 @@ end an escape. `cuesta.domain.escapes` derives the escapes from it. docs/referen
 import math
 from zlib import crc32
 
+from cuesta.domain.report_order import MAX_WEBHOOK_DELAY_S, MAX_WEBHOOK_LATENCY_S
 from cuesta.lorawan.events import Uplink
 from cuesta.protocol.fence import Point, add_points, subtract_points
 from cuesta.protocol.records import MAX_FRAME_GAP, Arrival, ContainmentReport
 from cuesta.protocol.report import ActiveSection, Containment, Report
 from cuesta.reconciler.collars.challenges import has_proven_liveness, may_precede_restore
 from cuesta.reconciler.collars.state import CollarState
-from cuesta.reconciler.collars.uplink_order import MAX_WEBHOOK_DELAY_S, MAX_WEBHOOK_LATENCY_S
 
 # Distances are in grid units, of at most 1.1 m each.
 _MAX_FIX_DISTANCE = 450_000  # This is 4.5 degrees, which is beyond the range of any gateway.

@@ -11,14 +11,11 @@ from zlib import crc32
 import msgspec
 from msgspec import Struct
 
+from cuesta.domain.report_order import MAX_WEBHOOK_DELAY_S, MAX_WEBHOOK_LATENCY_S, MIN_RESTART_DURATION_S
 from cuesta.lorawan.events import Uplink
 from cuesta.protocol.records import MAX_FRAME_GAP, ContainmentReport
 
-MAX_WEBHOOK_LATENCY_S = 5.0  # This includes the skew of synchronised clocks.
 RESTART_UPLINK_COUNT = 3
-# Retried webhooks also keep pace with the backend's clock, but a live uplink soon interrupts them.
-MIN_RESTART_DURATION_S = 540.0  # This is two idle report intervals minus their jitter.
-MAX_WEBHOOK_DELAY_S = 3600.0  # A live uplink with an older timestamp shows a wrong clock, not a backlog.
 _ENDED_SESSION_COUNT = 16
 _FINGERPRINT_BYTES = 4
 _FINGERPRINT_COUNT = 16

@@ -3,13 +3,13 @@
 from collections.abc import Sequence
 
 from cuesta.delivery_states import WaitingReason
+from cuesta.domain.report_order import MAX_WEBHOOK_LATENCY_S
 from cuesta.lorawan.events import Reception, Uplink
 from cuesta.lorawan.regions import MAX_MAC_COMMAND_BYTES
 from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES
 from cuesta.protocol.fragment import NO_HINT
 from cuesta.reconciler.airtime.gateways import SAMPLE_LIMIT, RanchGateways
 from cuesta.reconciler.collars.state import CollarState
-from cuesta.reconciler.collars.uplink_order import MAX_WEBHOOK_LATENCY_S
 from cuesta.reconciler.downlinks.answers import Answer, Answers
 from cuesta.reconciler.downlinks.machine import FragmentKey
 from cuesta.reconciler.downlinks.tracker import DownlinkTracker

@@ -8,9 +8,9 @@ from uuid import uuid4
 
 from cuesta.domain.airtime import LEASE_DURATION_S
 from cuesta.domain.clock import Clock
+from cuesta.domain.report_order import MAX_WEBHOOK_LATENCY_S
 from cuesta.reconciler.airtime.ledger import LEASE_CHARGE_DURATION_S, RESERVE_FRACTION, AirtimeAccount
 from cuesta.reconciler.airtime.reservation import Reservation
-from cuesta.reconciler.collars.uplink_order import MAX_WEBHOOK_LATENCY_S
 from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.batching import Batcher
 from cuesta.server.runtime.tasks import BackgroundTasks

@@ -1,0 +1,83 @@
+"""What frame counters, timestamps and challenges prove about the order of a collar's reports.
+
+The owner's choice of the latest uplink and the log of escapes both use these limits.
+"""
+
+from itertools import pairwise
+
+from cuesta.protocol.records import MAX_FRAME_GAP, Arrival, ContainmentReport
+
+MAX_WEBHOOK_LATENCY_S = 5.0  # This includes the skew of synchronised clocks.
+MAX_WEBHOOK_DELAY_S = 3600.0  # A live uplink with an older timestamp shows a wrong clock, not a backlog.
+# Retried webhooks also keep pace with the backend's clock, but a live uplink soon interrupts them.
+MIN_RESTART_DURATION_S = 540.0  # This is two idle report intervals minus their jitter.
+_MIN_LIVE_DURATION_S = 2 * MIN_RESTART_DURATION_S  # Ending an escape must tolerate more lost uplinks.
+# After a longer gap, a higher counter can be an old one from before a counter reset that went unnoticed.
+MAX_PROVEN_FRAME_GAP = 4
+
+
+def is_ambiguous(report: ContainmentReport) -> bool:
+    """Return whether `report` can be a replay as well as a live report after a counter reset."""
+    return report.arrival not in (Arrival.HIGHEST, Arrival.OLD)
+
+
+def is_in_sequence(earlier: ContainmentReport, later: ContainmentReport) -> bool:
+    return get_frame_gap(earlier, later) > 0 and later.timestamp >= earlier.timestamp
+
+
+def is_ordered(
+    before: ContainmentReport | None, report: ContainmentReport, after: ContainmentReport | None
+) -> bool:
+    """Return whether this order needs no counter reset, no clock step and no session that resumes."""
+    if before and after and before.session == after.session != report.session:
+        return False
+    return all(
+        is_in_sequence(first, second)
+        if first.session == second.session
+        else first.timestamp < second.timestamp
+        for first, second in pairwise(filter(None, (before, report, after)))
+    )
+
+
+def find_sequence_start(reports: list[ContainmentReport]) -> float:
+    """Return the arrival time from which the last of `reports` are in sequence without an interruption."""
+    for later, earlier in pairwise(reversed(reports)):
+        if not is_in_sequence(earlier, later):
+            return later.arrived_at
+    return reports[0].arrived_at
+
+
+def is_proven_later(escaped: ContainmentReport, report: ContainmentReport, live_since: float) -> bool:
+    """Return whether `report`, whose sequence began to arrive at `live_since`, was sent after `escaped`."""
+    if report.version > escaped.version or (report.is_answer and report.arrived_at > escaped.arrived_at):
+        return True
+    is_later = is_in_sequence(escaped, report)
+    if report.arrived_at - max(live_since, escaped.arrived_at) >= _MIN_LIVE_DURATION_S:
+        return is_later or report.arrival is Arrival.HIGHEST
+    if escaped.arrival is Arrival.OLD:  # Its timestamp can be that of a replay.
+        is_later = get_frame_gap(escaped, report) > 0
+    is_near = get_frame_gap(escaped, report) <= MAX_PROVEN_FRAME_GAP
+    return is_later and is_near and not (is_ambiguous(escaped) or is_ambiguous(report))
+
+
+def get_frame_gap(earlier: ContainmentReport, later: ContainmentReport) -> int:
+    """Return the difference of the frame counters, or 0 if the sessions differ."""
+    return later.frame_counter - earlier.frame_counter if later.session == earlier.session else 0
+
+
+def is_successor(earlier: ContainmentReport | None, later: ContainmentReport | None) -> bool:
+    if earlier is None or later is None:
+        return False
+    return 0 < get_frame_gap(earlier, later) <= MAX_FRAME_GAP and later.version >= earlier.version
+
+
+def _count_restarts(*reports: ContainmentReport | None) -> int:
+    return sum(get_frame_gap(earlier, later) <= 0 for earlier, later in pairwise(filter(None, reports)))
+
+
+def fits_between(
+    before: ContainmentReport | None, report: ContainmentReport, after: ContainmentReport | None
+) -> bool:
+    """Return whether `report` is in sequence with a neighbour, and implies no further rejoin or reset."""
+    is_later = is_successor(before, report) or is_successor(report, after)
+    return is_later and _count_restarts(before, report, after) == _count_restarts(before, after)
