@@ -89,6 +89,7 @@ class EscapeWorld:
         self._pending_webhooks = []
         self._delivered_uplinks = []
         self._lost_positions = set()  # A restore has lost these reports.
+        self._order_lost_at = 0.0
         self._start_node()
         self._send_report()
         self._backup = deepcopy(self.store)
@@ -130,6 +131,8 @@ class EscapeWorld:
             self.store.record_lost_returns()
             if self._random.random() < 0.5:  # This restore keeps the uplink order.
                 self.store.contact = replaced.contact
+            else:
+                self._order_lost_at = self._ranch.now
             self._start_node()
 
     def _start_node(self):
@@ -144,6 +147,7 @@ class EscapeWorld:
             is_escaped=self.store.is_escaped,
             last_seen_at=contact.seen_at if contact else 0.0,
             uplink_order=contact.uplink_order if contact else b"",
+            order_lost_at=self._order_lost_at,
         )
 
     def _send_report(self, interval_s=None):

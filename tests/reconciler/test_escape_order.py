@@ -7,11 +7,12 @@ import pytest
 from tests.reconciler.escape_world import FAULTS, EscapeWorld
 
 SEED_COUNT = 25
+RARE_SEEDS = (250, 515, 736, 1585, 1594, 2004, 2924, 3080, 3133, 4123, 4707)
 DECIDABLE_FAULTS = ("loss", "delay", "duplicate", "rejoin")
 
 
-def run_worlds(faults):
-    for seed in range(SEED_COUNT):
+def run_worlds(faults, seeds=range(SEED_COUNT)):
+    for seed in seeds:
         world = EscapeWorld(seed, faults)
         world.run_reports(40)
         world.end_faults()
@@ -59,8 +60,15 @@ def test_a_fault_neither_merges_nor_hides_escapes_and_a_further_one_is_uncertain
 
 
 def test_all_faults_together_hide_no_escape_and_every_error_is_uncertain():
-    for seed, world in run_worlds(FAULTS):
+    for seed, world in run_worlds(FAULTS, (*range(SEED_COUNT), *RARE_SEEDS)):
         assert all(world.find_escape(each) for each in world.list_accepted_reports() if each.is_escaped)
         assert (world.hidden_escapes, world.store.is_escaped) == ([], world.is_escaped), seed
         for _, escapes in list_errors(world):
             assert any(each.is_uncertain for each in escapes), seed
+
+
+@pytest.mark.xfail(strict=True, reason="A misplaced report can join another escape, which is then uncertain.")
+@pytest.mark.parametrize("seed", [7, 12, 34])
+def test_all_faults_together_merge_no_escapes(seed):
+    [(_, world)] = run_worlds(FAULTS, [seed])
+    assert "merged" not in dict(list_errors(world))

@@ -18,6 +18,7 @@ from msgspec import structs
 from cuesta.domain.report_order import (
     MAX_PROVEN_FRAME_GAP,
     MAX_WEBHOOK_DELAY_S,
+    MAX_WEBHOOK_LATENCY_S,
     find_sequence_start,
     fits_between,
     get_frame_gap,
@@ -60,7 +61,9 @@ class Escape:
         )
         if were_old or Arrival.UNORDERED in estimated_arrivals or self.may_end_before(report):
             return get_frame_gap(self.last, report) == 1
-        return Arrival.LATEST not in estimated_arrivals or is_successor(self.last, report)
+        if estimated_arrivals & {Arrival.OLD, Arrival.LATEST}:
+            return 0 < get_frame_gap(self.last, report) <= MAX_PROVEN_FRAME_GAP
+        return self.last.arrival is not Arrival.LATEST or is_successor(self.last, report)
 
     def may_include(self, report: ContainmentReport) -> bool:
         """Return whether the collar can have sent `report`, whose order is unknown, during this escape."""
@@ -111,6 +114,10 @@ class ContainmentLog:
         is_old = report.arrival is Arrival.OLD
         is_restamped = is_old and report.is_time_estimated
         is_recent = report.arrived_at - report.reported_at < MAX_WEBHOOK_DELAY_S
+        may_continue_reset = any(
+            is_ambiguous(each) and is_successor(each, report) and each.reported_at > report.reported_at
+            for each in self._reports
+        )
         candidates = []
         for before, after in pairwise([None, *anchors, None]):
             neighbours = list(filter(None, (before, after)))
@@ -119,7 +126,9 @@ class ContainmentLog:
             time = min(max(report.reported_at, min_time), max_time)
             is_in_order = not is_restamped and is_ordered(before, report, after)
             # A counter reset with a clock step also gives a lower counter and an earlier timestamp.
-            fills_gap = is_successor(before, report) and is_successor(report, after)
+            fills_gap = (
+                is_successor(before, report) and is_successor(report, after) and not may_continue_reset
+            )
             is_confirmed = is_old or (is_in_order and is_recent and (fills_gap or not report.is_escaped))
             arrival = Arrival.OLD if is_confirmed else Arrival.LATE
             is_plausible = is_in_order and (is_old or is_recent)
@@ -190,7 +199,10 @@ class ContainmentLog:
 
     def _is_uncertain(self, escape: Escape) -> bool:
         if end := escape.end:
-            is_near = get_frame_gap(escape.last, end) <= MAX_PROVEN_FRAME_GAP
+            # After a clock step, the reports in a gap can be elsewhere in the log.
+            step_s = end.timestamp - escape.last.timestamp - (end.reported_at - escape.last.reported_at)
+            max_gap = MAX_PROVEN_FRAME_GAP if abs(step_s) <= MAX_WEBHOOK_LATENCY_S else 1
+            is_near = get_frame_gap(escape.last, end) <= max_gap
             if escape.may_end_before(end) or not (is_near and is_in_sequence(escape.last, end)):
                 return True
         elif escape.ended_at is not None:

@@ -54,9 +54,13 @@ def is_proven_later(escaped: ContainmentReport, report: ContainmentReport, live_
     is_later = is_in_sequence(escaped, report)
     if report.arrived_at - max(live_since, escaped.arrived_at) >= _MIN_LIVE_DURATION_S:
         return is_later or report.arrival is Arrival.HIGHEST
+    if report.may_be_lost_report:
+        return False
     if escaped.arrival is Arrival.OLD:  # Its timestamp can be that of a replay.
         is_later = get_frame_gap(escaped, report) > 0
-    is_near = get_frame_gap(escaped, report) <= MAX_PROVEN_FRAME_GAP
+    # An escaped successor ends nothing, and needs a successor of its own.
+    is_continued = report.is_escaped and escaped.arrival is report.arrival is Arrival.HIGHEST
+    is_near = get_frame_gap(escaped, report) <= (MAX_FRAME_GAP if is_continued else MAX_PROVEN_FRAME_GAP)
     return is_later and is_near and not (is_ambiguous(escaped) or is_ambiguous(report))
 
 

@@ -129,6 +129,7 @@ class ContainmentReport(Struct, frozen=True, gc=False, array_like=True):
     timestamp: float = 0.0  # This time is on the network server's clock.
     arrived_at: float = 0.0
     is_answer: bool = False  # It answers a challenge, so it follows each escaped report that arrived earlier.
+    may_be_lost_report: bool = False  # It can be a replay of a report that a restore has lost.
 
     @property
     def is_escaped(self) -> bool:

@@ -13,6 +13,7 @@ from math import inf
 from msgspec import Struct, structs
 
 from cuesta.delivery_states import WaitingReason
+from cuesta.domain.report_order import MAX_PROVEN_FRAME_GAP
 from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, NetworkEvent, Uplink
 from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.fence import Assignment
@@ -20,7 +21,7 @@ from cuesta.protocol.fragment import PORT
 from cuesta.protocol.records import ClaimResult, CollarRecord, Contact, ReceiptClaim, StorageLoss
 from cuesta.protocol.report import Containment, Report, decode_report
 from cuesta.reconciler.airtime.gateways import GatewayLoad, GatewayTable, RanchGateways
-from cuesta.reconciler.airtime.other_downlinks import OtherDownlinks
+from cuesta.reconciler.airtime.other_downlinks import READ_DELAY_S, OtherDownlinks
 from cuesta.reconciler.collars.challenges import build_liveness_challenge, detect_storage_loss
 from cuesta.reconciler.collars.observing import (
     observe_earlier_report,
@@ -245,7 +246,7 @@ class RanchReconciler:
             self._apply_new_uplink(collar, uplink, report, now, frame_gap)
             delivery = self._dispatcher.backlog.by_collar.get(uplink.dev_eui)
             self.contacts.add_contact(collar, delivery.condition if delivery else None, previous_seen_at)
-            self._record_answer(collar, uplink, frame_gap)
+            self._record_answer(collar, uplink, frame_gap, previous_seen_at)
             transfer = collar.reported_transfer
         elif report:
             observe_earlier_report(collar, uplink, report, now)
@@ -266,7 +267,9 @@ class RanchReconciler:
             self.contacts.add_urgent_contact(collar)  # The periodic write repeats a commit that has failed.
         return Commands(claims, storage_loss, contact) if claims or storage_loss or contact else None
 
-    def _record_answer(self, collar: CollarState, uplink: Uplink, frame_gap: int) -> None:
+    def _record_answer(
+        self, collar: CollarState, uplink: Uplink, frame_gap: int, previous_seen_at: float
+    ) -> None:
         """Call once it is decided whether a downlink answers the new `uplink`."""
         queue = self.downlinks.queues.get(uplink.dev_eui)
         last = queue.downlinks[-1] if queue and queue.downlinks else None
@@ -274,6 +277,8 @@ class RanchReconciler:
         collar.order.queue_address = uplink.queue_address if has_item else ""
         if self.other_downlinks:
             missed_count = frame_gap - 1 if frame_gap else uplink.frame_counter
+            # The former owner can have stopped before its counter read for the previous uplink.
+            missed_count += 0 <= self.owned_since - previous_seen_at < 2 * READ_DELAY_S
             reservation = last.reservation if last and last.state is DownlinkState.READY else None
             self.other_downlinks.record_uplink(uplink, collar.uplink_at, missed_count, reservation)
 
@@ -284,7 +289,9 @@ class RanchReconciler:
         previous_timestamp, previous_receptions = collar.uplink_timestamp, collar.receptions
         if not frame_gap:
             collar.stored = collar.reported_transfer = None  # Sequences of frame counters have no order.
-        if collar.record.is_escaped and (not frame_gap or uplink.received_at < previous_timestamp):
+        if collar.record.is_escaped and not (
+            0 < frame_gap <= MAX_PROVEN_FRAME_GAP and uplink.received_at >= previous_timestamp
+        ):
             collar.observation.needs_challenge = True
         collar.apply_uplink(uplink, report, received_at)
         self._dispatcher.record_uplink(collar, uplink, frame_gap, uplink.received_at - previous_timestamp)

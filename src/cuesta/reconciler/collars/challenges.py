@@ -49,7 +49,11 @@ def build_liveness_challenge(collar: CollarState, now: float) -> bytes | None:
     record, active = collar.record, collar.active
     may_have_returned = (
         record.is_escaped
-        and (collar.order.may_be_replay or collar.observation.needs_challenge)
+        and (
+            collar.order.may_be_replay
+            or collar.order.may_be_lost_uplink
+            or collar.observation.needs_challenge
+        )
         and active is not None
         and active.containment in (Containment.CONTAINED, Containment.NO_FENCE)
     )

@@ -7,7 +7,7 @@ end an escape. `cuesta.domain.escapes` derives the escapes from it. docs/referen
 import math
 from zlib import crc32
 
-from cuesta.domain.report_order import MAX_WEBHOOK_DELAY_S, MAX_WEBHOOK_LATENCY_S
+from cuesta.domain.report_order import MAX_WEBHOOK_DELAY_S, MAX_WEBHOOK_LATENCY_S, MIN_RESTART_DURATION_S
 from cuesta.lorawan.events import Uplink
 from cuesta.protocol.fence import Point, add_points, subtract_points
 from cuesta.protocol.records import MAX_FRAME_GAP, Arrival, ContainmentReport
@@ -34,7 +34,10 @@ def observe_latest_report(collar: CollarState, uplink: Uplink, report: Report, n
     earliest_time = timestamp if timestamp < now else now
     delay_s = now - earliest_time
     # The timestamps of a wrong clock all have the same delay. An old duplicate has its own.
-    if delay_s > MAX_WEBHOOK_DELAY_S and abs(delay_s - observation.delay_s) <= MAX_WEBHOOK_LATENCY_S:
+    # A backlog looks the same for an hour, which must not hide a lost fence.
+    if abs(delay_s - observation.delay_s) <= MAX_WEBHOOK_LATENCY_S and (
+        delay_s > MAX_WEBHOOK_DELAY_S or (active and active.receipt.version < collar.record.confirmed_version)
+    ):
         earliest_time = now
     observation.delay_s = delay_s
 
@@ -118,6 +121,7 @@ def _log_report(
         timestamp=uplink.received_at,
         arrived_at=now,
         is_answer=arrival in (Arrival.HIGHEST, Arrival.LATEST) and has_proven_liveness(collar),
+        may_be_lost_report=order.may_be_lost_uplink,
     )
     is_near_escape = arrival is not Arrival.HIGHEST and reported_at <= order.escaped_at + MAX_WEBHOOK_DELAY_S
     if report.is_escaped:
@@ -146,7 +150,13 @@ def _may_precede_lost_return(collar: CollarState, uplink: Uplink, reported_at: f
         reported_at + _MIN_REPORT_INTERVAL_S < min(collar.owned_since, observation.first_arrived_at or now)
         and uplink.frame_counter + 1 != observation.first_frame_counter
     )
-    return is_displaced or precedes_takeover or reported_at < now - MAX_WEBHOOK_DELAY_S
+    # A live uplink exposes a replay, but none has had the time to arrive since the restore.
+    may_be_replay = (
+        collar.order.may_be_lost_uplink
+        and collar.record.order_lost_at > 0
+        and now - observation.first_arrived_at < MIN_RESTART_DURATION_S
+    )
+    return is_displaced or precedes_takeover or may_be_replay or reported_at < now - MAX_WEBHOOK_DELAY_S
 
 
 def _is_plausible(collar: CollarState, position: Point, active: ActiveSection | None) -> bool:

@@ -155,6 +155,8 @@ class CollarState(Struct, gc=False):
             self.order = decode_order(encoded_order) if encoded_order else UplinkOrder(record.last_seen_at)
         elif not (self.is_protocol_1 or self.announced_capabilities):
             self.announced_capabilities = record.capabilities  # This node has heard no full report.
+        if record.order_lost_at > max(self.last_seen_at, self.order.lost_until):
+            self.order.record_lost_period(self.last_seen_at, record.order_lost_at)
         self.settled_receipts = ()
         self.invalid_receipt = None
 

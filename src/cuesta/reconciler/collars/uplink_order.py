@@ -20,6 +20,8 @@ _ENDED_SESSION_COUNT = 16
 _FINGERPRINT_BYTES = 4
 _FINGERPRINT_COUNT = 16
 _MIN_TIME_INCREMENT_S = 0.001
+_MIN_UPLINK_INTERVAL_S = 10.0
+_DEFAULT_LOST_DURATION_S = 86400.0
 
 
 class _Candidate(Struct, frozen=True, gc=False, array_like=True):
@@ -59,6 +61,14 @@ class UplinkOrder(Struct, gc=False, array_like=True):
     # These are the recent inside reports that can be the first after an escape which has yet to arrive.
     possible_returns: tuple[ContainmentReport, ...] = ()
     next_return_at: int = 0  # The first inside report from this time on is added to `possible_returns`.
+    lost_until: float = 0.0
+    lost_frame_count: int = 0  # Restores can have lost this many uplinks.
+    max_lost_frame_counter: int = -1  # This is the highest counter that those can have had in this session.
+
+    @property
+    def may_be_lost_uplink(self) -> bool:
+        """Return whether the latest uplink can be a replay of one that a restore has lost."""
+        return self.frame_counter <= self.max_lost_frame_counter
 
     @property
     def may_be_replay(self) -> bool:
@@ -68,6 +78,14 @@ class UplinkOrder(Struct, gc=False, array_like=True):
     @property
     def latest_fingerprint(self) -> bytes | None:
         return self.fingerprints[:_FINGERPRINT_BYTES] or None
+
+    def record_lost_period(self, start: float, end: float) -> None:
+        """Record that a restore has lost the uplinks from `start`, which is 0 if it is unknown, to `end`."""
+        self.lost_until = end
+        self.lost_frame_count += int(
+            (end - start if start else _DEFAULT_LOST_DURATION_S) / _MIN_UPLINK_INTERVAL_S
+        )
+        self.max_lost_frame_counter = self.max_frame_counter + self.lost_frame_count
 
     def is_latest(self, uplink: Uplink) -> bool:
         """Return whether `uplink` is a copy or a duplicate of the latest accepted one."""
@@ -117,6 +135,9 @@ class UplinkOrder(Struct, gc=False, array_like=True):
             self.ended_sessions = (self.session, *self.ended_sessions)[:_ENDED_SESSION_COUNT]
             ended_counters = self.max_frame_counter, *self.ended_frame_counters
             self.ended_frame_counters = ended_counters[:_ENDED_SESSION_COUNT]
+            self.max_lost_frame_counter = max_counter + self.lost_frame_count if self.lost_frame_count else -1
+        elif self.lost_frame_count and counter > self.max_lost_frame_counter:
+            self.lost_frame_count, self.max_lost_frame_counter = 0, -1
         self.session = session
         self.frame_counter = counter
         self.max_frame_counter = counter if is_unseen else max_counter

@@ -1,0 +1,81 @@
+"""Reports whose order the frame counters and timestamps leave open."""
+
+import pytest
+from msgspec import structs
+
+from tests.storage.test_observations import CollarDriver
+from tests.support.storage import COW_1
+
+
+@pytest.fixture
+async def collar(ranch):
+    driver = CollarDriver(ranch)
+    await driver.start_node()
+    await driver.confirm_fence()
+    driver.frame_counter = 1000
+    await driver.send_reports()
+    return driver
+
+
+async def start_restored_node(collar):
+    await collar.start_node()
+    record = await collar.ranch.load_record(COW_1)
+    collar.reconciler.update_collar(structs.replace(record, order_lost_at=collar.ranch.now))
+
+
+async def test_a_replay_of_a_lost_report_ends_no_escape(collar):
+    lost_uplinks = [collar.build_uplink() for _ in range(3)]
+    await start_restored_node(collar)
+    collar.frame_counter -= 3
+    await collar.send_reports("escaped")
+    await collar.replay_uplinks(lost_uplinks[1:2])
+    collar.frame_counter += 1
+    await collar.prove_return()
+    assert await collar.get_escape_state() == ("contained", 1)
+
+
+async def test_a_replay_of_a_lost_escape_does_not_absorb_the_next_one(collar):
+    lost_uplinks = [collar.build_uplink(name) for name in ("escaped", "contained")]
+    await start_restored_node(collar)
+    await collar.replay_uplinks(lost_uplinks[:1])
+    await collar.send_reports("escaped", after_s=80)
+    assert await collar.get_escape_state() == ("escaped", 2)
+
+
+async def test_lost_reports_during_an_escape_do_not_delay_its_end(collar):
+    await collar.send_reports("escaped")
+    collar.frame_counter += 10
+    await collar.send_reports("escaped", after_s=330)
+    await collar.send_reports()
+    assert await collar.get_escape_state() == ("contained", 1)
+
+
+async def test_the_first_inside_report_after_a_long_loss_gets_the_challenge(collar):
+    await collar.send_reports("escaped")
+    collar.frame_counter += 10
+    await collar.prove_return()
+    assert await collar.get_escape_state() == ("contained", 1)
+
+
+async def test_a_slow_server_clock_hides_no_lost_fence(collar):
+    collar.clock_error_s = -1800
+    await collar.send_reports()
+    await collar.send_reports("no_fence", version=0)
+    assert not (await collar.get_status()).has_due_fence
+
+
+@pytest.mark.xfail(strict=True, reason="The webhooks equal those of a replay during the escape.")
+async def test_a_return_after_a_rejoin_shows_at_once(collar):
+    await collar.send_reports("escaped")
+    collar.session_id = "rejoined"
+    await collar.send_reports()
+    assert await collar.get_escape_state() == ("contained", 1)
+
+
+@pytest.mark.xfail(strict=True, reason="The database equals that of a return which the crash has lost.")
+async def test_an_escape_with_a_late_and_a_lost_report_has_one_event_after_a_crash(collar):
+    late_uplink, _ = collar.build_uplink("escaped"), collar.build_uplink("escaped")
+    await collar.start_node()
+    await collar.send_reports("escaped")
+    await collar.deliver_uplink(late_uplink)
+    assert await collar.get_escape_state() == ("escaped", 1)
