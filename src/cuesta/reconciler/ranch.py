@@ -7,7 +7,6 @@ latest can only yield receipt claims, an escape and a proved storage loss, which
 """
 
 from collections.abc import Sequence
-from functools import lru_cache
 from math import inf
 
 from msgspec import Struct, structs
@@ -15,11 +14,10 @@ from msgspec import Struct, structs
 from cuesta.delivery_states import WaitingReason
 from cuesta.domain.report_order import MAX_PROVEN_FRAME_GAP
 from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, NetworkEvent, Uplink
-from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.records import ClaimResult, CollarRecord, Contact, ReceiptClaim, StorageLoss
-from cuesta.protocol.report import Containment, Report, decode_report
+from cuesta.protocol.report import Containment, Report
 from cuesta.reconciler.airtime.gateways import GatewayLoad, GatewayTable, RanchGateways
 from cuesta.reconciler.airtime.other_downlinks import READ_DELAY_S, OtherDownlinks
 from cuesta.reconciler.collars.challenges import build_liveness_challenge, detect_storage_loss
@@ -27,6 +25,7 @@ from cuesta.reconciler.collars.observing import (
     observe_earlier_report,
     observe_latest_report,
 )
+from cuesta.reconciler.collars.reports import read_report
 from cuesta.reconciler.collars.state import CollarState, merge_receptions
 from cuesta.reconciler.collars.unsaved_contacts import UnsavedContacts
 from cuesta.reconciler.collars.unverified_versions import UnverifiedVersions
@@ -44,16 +43,7 @@ from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.trace import DeliveryTrace, UplinkLog, build_trace
 from cuesta.reconciler.transfers.delivery import Delivery
 
-# The gateways' copies of an uplink arrive within milliseconds of each other.
-_decode_report = lru_cache(maxsize=256)(decode_report)
 _OWNER_OVERLAP_S = 5.0  # A former owner can commit its last webhooks this long after a takeover.
-
-
-def _read_report(uplink: Uplink) -> Report | None:
-    try:
-        return _decode_report(uplink.payload) if uplink.port == PORT else None
-    except DecodeError:
-        return None
 
 
 class Commands(Struct, frozen=True, gc=False):
@@ -231,7 +221,7 @@ class RanchReconciler:
         )
 
     def _handle_uplink(self, collar: CollarState, uplink: Uplink, now: float) -> Commands | None:
-        report = _read_report(uplink)
+        report = read_report(uplink)
         received_at = convert_timestamp(uplink.received_at, now)
         collar.plan_time = max(collar.plan_time, now)
         transfer = storage_loss = None

@@ -50,6 +50,7 @@ from cuesta.server.webhooks.endpoint import WebhookEndpoint
 from cuesta.server.webhooks.first_contacts import FirstContacts
 from cuesta.server.webhooks.forwarding import WebhookRouter
 from cuesta.server.webhooks.ingestion import Ingestion
+from cuesta.server.webhooks.late_reports import LateReports
 from cuesta.server.webhooks.outcomes import OutcomeCounts
 from cuesta.server.webhooks.priorities import Classifier
 from cuesta.server.webhooks.receipts import Receipts
@@ -129,6 +130,7 @@ class Node:
         self._contact_writes = contact_writes.ContactWrites(
             database, ranches, first_contacts, self._loop_monitor
         )
+        late_reports = LateReports(database, settings.fleet_key, self.clock, tasks)
         receipts = Receipts(
             database, settings.fleet_key, tasks, metrics, settings.batch_interval_s, self._contact_writes
         )
@@ -155,7 +157,7 @@ class Node:
             self.clock,
         )
         self._router = WebhookRouter(
-            ownership, ranches, ingestion, self._directory, peers, outcomes, self._hints
+            ownership, ranches, ingestion, self._directory, late_reports, peers, outcomes, self._hints
         )
         self.webhook_tokens = AcceptedTokens(settings.webhook_token, settings.webhook_token_alternate)
         self.webhook_endpoint = WebhookEndpoint(

@@ -7,12 +7,15 @@ end an escape. `cuesta.domain.escapes` derives the escapes from it. docs/referen
 import math
 from zlib import crc32
 
+from msgspec import structs
+
 from cuesta.domain.report_order import MAX_WEBHOOK_DELAY_S, MAX_WEBHOOK_LATENCY_S, MIN_RESTART_DURATION_S
 from cuesta.lorawan.events import Uplink
 from cuesta.protocol.fence import Point, add_points, subtract_points
-from cuesta.protocol.records import MAX_FRAME_GAP, Arrival, ContainmentReport
+from cuesta.protocol.records import MAX_FRAME_GAP, Arrival
 from cuesta.protocol.report import ActiveSection, Containment, Report
 from cuesta.reconciler.collars.challenges import has_proven_liveness, may_precede_restore
+from cuesta.reconciler.collars.reports import build_containment_report
 from cuesta.reconciler.collars.state import CollarState
 
 # Distances are in grid units, of at most 1.1 m each.
@@ -104,22 +107,13 @@ def _log_report(
     is_escaping = collar.record.is_escaped or observation.unsaved_reports
     if not (active.receipt.version or (is_escaping and active.containment is Containment.NO_FENCE)):
         return
-    session = crc32(uplink.session_id.encode())
     timestamp = uplink.received_at + (order.clock_offset_s if arrival in (Arrival.OLD, Arrival.LATE) else 0)
     has_other_time = abs(reported_at - timestamp) > MAX_WEBHOOK_LATENCY_S
-    report = ContainmentReport(
-        digest=crc32(uplink.payload, session) << 31 ^ uplink.frame_counter,
-        session=session,
-        frame_counter=uplink.frame_counter,
+    report = structs.replace(
+        build_containment_report(uplink, active, position, arrival, now),
         is_time_estimated=has_other_time and arrival is not Arrival.HIGHEST,
         reported_at=reported_at,
-        version=active.receipt.version,
-        containment=active.containment,
-        position=position,
-        arrival=arrival,
         may_precede_lost_return=_may_precede_lost_return(collar, uplink, reported_at, now),
-        timestamp=uplink.received_at,
-        arrived_at=now,
         is_answer=arrival in (Arrival.HIGHEST, Arrival.LATEST) and has_proven_liveness(collar),
         may_be_lost_report=order.may_be_lost_uplink,
     )

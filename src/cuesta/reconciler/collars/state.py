@@ -24,6 +24,7 @@ from cuesta.protocol.report import (
 from cuesta.protocol.reporter import FULL_REPORT_INTERVAL_S
 from cuesta.protocol.tags import ReceiptKind
 from cuesta.reconciler.collars.observations import Observation
+from cuesta.reconciler.collars.reports import build_claims, list_receipts
 from cuesta.reconciler.collars.uplink_order import UplinkOrder, decode_order, encode_order
 
 _MIN_CONTACT_INTERVAL_S = 1e-6  # The database keeps the contact with the highest time.
@@ -243,25 +244,10 @@ class CollarState(Struct, gc=False):
 
     def list_claims(self, uplink: Uplink, report: Report, received_at: float) -> list[ReceiptClaim]:
         """List the acknowledgements in `report` that are not known to be durable or refused."""
-        receipts = []
-        if (
-            (active := report.active)
-            and active.receipt.tag
-            and active.receipt.version not in (0, self.record.confirmed_version)
-        ):
-            receipts.append((ReceiptKind.CONFIRMED, active.receipt))
-        if (stored := report.stored) and stored.tag and stored.version not in (0, self.record.stored_version):
-            receipts.append((ReceiptKind.STORED, stored))
-        for receipt in report.earlier_stored:
-            receipts.append((ReceiptKind.STORED, receipt))
-        if not receipts:
+        if not (receipts := list_receipts(report, self.record.confirmed_version, self.record.stored_version)):
             return []
-        gateway_ids = tuple(reception.gateway_id for reception in uplink.receptions)
-        return [
-            ReceiptClaim(uplink.dev_eui, kind, receipt.version, receipt.tag, received_at, gateway_ids)
-            for kind, receipt in receipts
-            if receipt not in self.settled_receipts
-        ]
+        unsettled = ((kind, receipt) for kind, receipt in receipts if receipt not in self.settled_receipts)
+        return build_claims(uplink, unsettled, received_at)
 
     def settle_claim(self, claim: ReceiptClaim, result: ClaimResult) -> None:
         record = self.record

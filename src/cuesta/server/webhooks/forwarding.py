@@ -17,6 +17,7 @@ from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.clock import ClockSkewError
 from cuesta.server.webhooks.directory import NOT_REGISTERED, Directory
 from cuesta.server.webhooks.ingestion import Handling, Ingestion, await_handling
+from cuesta.server.webhooks.late_reports import LateReports
 from cuesta.server.webhooks.outcomes import OutcomeCounts
 from cuesta.server.webhooks.pending import WebhookOutcome, build_store_error
 from cuesta.server.webhooks.webhook import Priority, Webhook
@@ -38,6 +39,7 @@ class WebhookRouter:
         ranches: Ranches,
         ingestion: Ingestion,
         directory: Directory,
+        late_reports: LateReports,
         peers: Peers,
         outcomes: OutcomeCounts,
         hints: Hints,
@@ -46,6 +48,7 @@ class WebhookRouter:
         self._ranches = ranches
         self._ingestion = ingestion
         self._directory = directory
+        self._late_reports = late_reports
         self._peers = peers
         self._outcomes = outcomes
         self._hints = hints
@@ -102,6 +105,7 @@ class WebhookRouter:
         ranch_id = await self._directory.look_up(event.dev_eui)
         if ranch_id == NOT_REGISTERED:  # The owner gets here first, and its leases must reflect the airtime.
             self._ingestion.counter_reads.record_unknown_device(webhook.ranch_id, event)
+            await self._late_reports.record_event(event)
             return "unknown_collar"
         if webhook.is_forwarded:
             raise HttpError(HTTPStatus.MISDIRECTED_REQUEST, "misdirected", "the ranch has no such collar")

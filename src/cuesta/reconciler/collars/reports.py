@@ -1,0 +1,71 @@
+"""Reads the receipts and the containment in an uplink, without any state of its collar."""
+
+from collections.abc import Iterable
+from functools import lru_cache
+from zlib import crc32
+
+from cuesta.lorawan.events import Uplink
+from cuesta.protocol.bits import DecodeError
+from cuesta.protocol.fence import Point
+from cuesta.protocol.fragment import PORT
+from cuesta.protocol.records import Arrival, ContainmentReport, ReceiptClaim
+from cuesta.protocol.report import ActiveSection, Receipt, Report, decode_report
+from cuesta.protocol.tags import ReceiptKind
+
+# The gateways' copies of an uplink arrive within milliseconds of each other.
+_decode_report = lru_cache(maxsize=256)(decode_report)
+
+
+def read_report(uplink: Uplink) -> Report | None:
+    try:
+        return _decode_report(uplink.payload) if uplink.port == PORT else None
+    except DecodeError:
+        return None
+
+
+def list_receipts(
+    report: Report, confirmed_version: int = 0, stored_version: int = 0
+) -> list[tuple[ReceiptKind, Receipt]]:
+    """Return the acknowledgements in `report`, except those of `confirmed_version` and `stored_version`."""
+    receipts = []
+    if (
+        (active := report.active)
+        and active.receipt.tag
+        and active.receipt.version not in (0, confirmed_version)
+    ):
+        receipts.append((ReceiptKind.CONFIRMED, active.receipt))
+    if (stored := report.stored) and stored.tag and stored.version not in (0, stored_version):
+        receipts.append((ReceiptKind.STORED, stored))
+    for receipt in report.earlier_stored:
+        receipts.append((ReceiptKind.STORED, receipt))
+    return receipts
+
+
+def build_claims(
+    uplink: Uplink, receipts: Iterable[tuple[ReceiptKind, Receipt]], received_at: float
+) -> list[ReceiptClaim]:
+    gateway_ids = tuple(reception.gateway_id for reception in uplink.receptions)
+    return [
+        ReceiptClaim(uplink.dev_eui, kind, receipt.version, receipt.tag, received_at, gateway_ids)
+        for kind, receipt in receipts
+    ]
+
+
+def build_containment_report(
+    uplink: Uplink, active: ActiveSection, position: Point | None, arrival: Arrival, now: float
+) -> ContainmentReport:
+    """Return a report whose time is the timestamp of `uplink`."""
+    session = crc32(uplink.session_id.encode())
+    return ContainmentReport(
+        digest=crc32(uplink.payload, session) << 31 ^ uplink.frame_counter,
+        session=session,
+        frame_counter=uplink.frame_counter,
+        is_time_estimated=False,
+        reported_at=uplink.received_at,
+        version=active.receipt.version,
+        containment=active.containment,
+        position=position,
+        arrival=arrival,
+        timestamp=uplink.received_at,
+        arrived_at=now,
+    )
