@@ -6,6 +6,7 @@ import time
 from cuesta.cluster.tasks import wait_until
 from cuesta.storage.gateways.links import GatewayContact, write_gateway_contacts
 from cuesta.storage.people.tokens import NewToken, save_token
+from cuesta.storage.ranches.event_log import NewEvent, append_events
 from tests.support.api import (
     ADMIN_TOKEN,
     HERD_ID,
@@ -232,8 +233,12 @@ async def test_an_open_stream_gets_no_event_from_after_its_revocation(server, ra
     async with builder.bearer_auth(phone["token"]).streamed_read_buffer_limit(1).build_streamed() as response:
         assert response.status == 200
         await server.send_request("DELETE", f"/v1/ranches/{ranch.id}/tokens/{phone['id']}")
-        edit = await ranch.move_herd()
-        assert edit.id not in await response.text()
+        async with ranch.database.write() as connection:
+            details = {"gateway_id": "mast", "gateway_name": None}
+            await append_events(
+                connection, [NewEvent(ranch.id, "gateway_silent", time.time(), details=details)]
+            )
+        assert "gateway_silent" not in await response.text()
 
 
 async def test_a_ranch_does_not_see_where_its_former_gateway_has_moved(server, ranch, other_ranch):
