@@ -22,7 +22,7 @@ Only the last was built.
 ## Fix
 
 The stopped member first commits a write through the other two, which proves that both have the whole log. It then writes a
-marker, and only then gives up its log and its id. Until its new log has passed the old one, it reports that it is joining.
+marker, and only then gives up its log and its id. Until its new log has passed that write, it reports that it is joining.
 
 Every commit is then on both other disks, so the longer of their logs is complete. That member starts first. The other votes
 for it under the id that it lists, with an empty log if its own belongs to a removed id. etcd joins only with an exact member

@@ -13,8 +13,8 @@ from cuesta.deploy.recovery.etcd_log import EMPTY_LOG, LogPosition, read_log_pos
 # This stands for a member that gave up its log while both others had every commit, and has not caught up. It
 # has acknowledged nothing since, so every commit is still on both of the other disks.
 JOINING = LogPosition(0, 1)
-# This file has the position of that log. It is in the data directory, so that it is lost with the data.
-JOIN_MARKER = "replaced-position.json"
+# This file has their position at that time. It is in the data directory, so that it is lost with the data.
+JOIN_MARKER = "join-position.json"
 UNUSED_KEY = "AA=="
 
 
@@ -25,9 +25,11 @@ def read_member_position(data_directory: Path) -> LogPosition:
     return JOINING if marker_path.exists() and position <= read_state(marker_path, LogPosition) else position
 
 
-async def commit_on_other_members(client: Client, api_address: str) -> None:
-    """This member is stopped, so a successful write proves that both others have the whole log."""
+async def commit_on_other_members(client: Client, api_address: str) -> LogPosition:
+    """Return their position. This member is stopped, so a write proves that both have the whole log."""
     await _call_etcd(client, api_address, "kv/deleterange", {"key": UNUSED_KEY})
+    status = await _call_etcd(client, api_address, "maintenance/status", {})
+    return LogPosition(int(status["raftTerm"]), int(status["raftIndex"]))
 
 
 async def register_new_id(client: Client, api_address: str, peer_address: str) -> None:
@@ -44,10 +46,9 @@ async def _call_etcd(client: Client, api_address: str, path: str, request: objec
     return response
 
 
-def begin_join(data_directory: Path) -> None:
+def begin_join(data_directory: Path, cluster_position: LogPosition) -> None:
     """The marker comes first, because an empty directory without it counts as a lost disk."""
-    if (position := read_member_position(data_directory)) != JOINING:
-        write_service_files(data_directory, {JOIN_MARKER: json.dumps(position)})
+    write_service_files(data_directory, {JOIN_MARKER: json.dumps(cluster_position)})
     discard_log(data_directory)
 
 

@@ -105,8 +105,8 @@ async def _attempt_start(client: Client, config: EtcdStartConfig, exchange: Posi
         )
     if len(running_members) == len(positions):
         api_address = running_members[0].client
-        await commit_on_other_members(client, api_address)
-        await asyncio.to_thread(begin_join, Path(config.data_directory))
+        cluster_position = await commit_on_other_members(client, api_address)
+        await asyncio.to_thread(begin_join, Path(config.data_directory), cluster_position)
         exchange.position = JOINING
         await register_new_id(client, api_address, config.members[config.name].peer)
         return StartMode("existing")
