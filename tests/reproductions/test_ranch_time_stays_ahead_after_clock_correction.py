@@ -14,7 +14,7 @@ from tests.reproductions.support.clocks import set_clock_offset, start_cluster_w
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
 from tests.reproductions.support.times import format_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -44,7 +44,6 @@ def find_violations(cluster):
             yield f"a move in {delay_s} s is due at once"
 
 
-@mark_open_bug()
 def test_ranch_time_stays_ahead_after_clock_correction():
     with start_cluster_with_clock() as cluster:
         assert_no_violations(find_violations(cluster))

@@ -32,7 +32,7 @@ from cuesta.server.overload import (
     SILENCE_TIMEOUT_S,
     TICK_INTERVAL_S,
 )
-from cuesta.server.ranches import contact_writes, periodic_writes
+from cuesta.server.ranches import clock_corrections, contact_writes, periodic_writes
 from cuesta.server.ranches.escapes import ESCAPE_POLL_INTERVAL_S, poll_escapes
 from cuesta.server.ranches.foreign_versions import FOREIGN_VERSION_INTERVAL_S, check_foreign_versions
 from cuesta.server.ranches.groups import GroupRunner
@@ -126,6 +126,7 @@ class Node:
         self._writes = periodic_writes.PeriodicWrites(
             database, ranches, tasks, self._loop_monitor, self.clock
         )
+        self._clock_corrections = clock_corrections.ClockCorrections(database, ranches, clock, self.clock)
         first_contacts = FirstContacts(database, ranches, tasks)
         self._contact_writes = contact_writes.ContactWrites(
             database, ranches, first_contacts, self._loop_monitor
@@ -261,6 +262,7 @@ class Node:
             (self._poll_store, POLL_INTERVAL_S),
             (self._poll_escapes, ESCAPE_POLL_INTERVAL_S),
             (self._measure_clock_skew, MEASUREMENT_INTERVAL_S),
+            (self._clock_corrections.rewind_ranches, clock_corrections.CHECK_INTERVAL_S),
             (self._compare_dependencies, HEARTBEAT_INTERVAL_S),
             (self._terminate_abandoned_sessions, PROBE_INTERVAL_S),
             (self._renew_registration, REGISTRATION_INTERVAL_S),

@@ -1,0 +1,36 @@
+"""A ranch's time follows a corrected clock."""
+
+import pytest
+
+from cuesta.storage.ranches.clock_corrections import rewind_ranch
+
+
+async def correct_clock(farmer, day, was_clock_ahead):
+    """Return the ranch's new time, in days."""
+    farmer.set_day(day)
+    database, ranch_id = farmer.ranch.database, farmer.ranch.id
+    await rewind_ranch(database, ranch_id, farmer.get_time(day).timestamp(), was_clock_ahead)
+    [(plan_time,)] = await database.fetch("SELECT plan_time FROM ranches WHERE ranch_id = $1", ranch_id)
+    return round((plan_time - farmer.get_time(0).timestamp()) / 86400, 2)
+
+
+@pytest.mark.parametrize("was_clock_ahead", [False, True])
+async def test_the_time_falls_back_to_the_latest_due_move(farmer, was_clock_ahead):
+    await farmer.move("B", day=1)
+    farmer.set_day(3)
+    assert await farmer.get_herd_plan() == ["B"]
+    assert await correct_clock(farmer, 0.5, was_clock_ahead) == 1
+    await farmer.move("C", day=2)
+    assert await farmer.get_herd_plan() == ["B", "C"]
+
+
+@pytest.mark.parametrize(("was_clock_ahead", "expected_day"), [(False, 3), (True, 0.5)])
+async def test_history_gets_earlier_times_only_if_the_clock_is_known_to_have_been_ahead(
+    farmer, was_clock_ahead, expected_day
+):
+    farmer.set_day(3)
+    await farmer.post("/herds", {"id": "calves", "dev_euis": farmer.ranch.dev_euis[:1]})
+    assert await correct_clock(farmer, 0.5, was_clock_ahead) == expected_day
+    query = "SELECT max(started_at) FROM periods WHERE ranch_id = $1"
+    [(started_at,)] = await farmer.ranch.database.fetch(query, farmer.ranch.id)
+    assert started_at == pytest.approx(farmer.get_time(expected_day).timestamp(), abs=300)
