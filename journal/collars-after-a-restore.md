@@ -30,6 +30,9 @@ The first draft withheld only the unchosen versions, and sent later chosen moves
 the lower due version for good. Nothing is now sent while the due version is withheld. The draft also took any version of the plan for
 known. A receipt is now required, because another restored database can have used the same number.
 
+Awaiting every collar at first made a herd of unused spares need attention for ever, which the model-based test found. A collar that has
+never reported and has no due fence is still protected, but does not count against readiness.
+
 A change of one pending move reissues the others. That was unannounced too, and now gets `restores_fences`.
 
 ## Cost

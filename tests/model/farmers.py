@@ -177,7 +177,6 @@ class Farmers:
             self._change_times_s[step.operation.label] = world.now_s - world.backend_lag_s
             if "changes" in reply.json:
                 ranch.translator.record_ids(step.operation.label, reply.json)
-                world.announced_names.update(*(each["dev_euis"] for each in reply.json["changes"]["fences"]))
             for warning in reply.json.get("warnings", ()):
                 if warning["code"] == "restores_fences":
                     world.warned_names.update(warning["dev_euis"])

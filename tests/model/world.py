@@ -121,6 +121,8 @@ class World:
     def record_change(self, ranch, model, response):
         """Record that the operation which got `response` has made `model` the state of `ranch`."""
         warnings = parse_warnings(response, self.epoch)
+        if "changes" in response:
+            self.announced_names.update(*(each["dev_euis"] for each in response["changes"]["fences"]))
         self.traces.record_operation(model, next(reversed(model.changes)), warnings)
         ranch.judge.record_operation(ranch.model, model, warnings)
         self.set_model(ranch, model)
