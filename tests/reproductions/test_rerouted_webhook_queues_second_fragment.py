@@ -18,7 +18,7 @@ from tests.reproductions.support.processes import list_own_processes, pause_data
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
 from tests.reproductions.support.times import wait_until
-from tests.reproductions.support.violations import assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import assert_no_violations
 
 
 def find_violations(cluster):
@@ -53,7 +53,6 @@ def find_violations(cluster):
         yield f"the queues have the lengths {list_queue_lengths()}"
 
 
-@mark_open_bug()
 def test_rerouted_webhook_queues_second_fragment():
     with start_cluster(node_count=2) as cluster:
         assert_no_violations(find_violations(cluster))

@@ -1,6 +1,7 @@
 """Decides which uplinks are answered, and with which fragment."""
 
 from collections.abc import Sequence
+from math import inf
 
 from cuesta.delivery_states import WaitingReason
 from cuesta.domain.report_order import MAX_WEBHOOK_LATENCY_S
@@ -36,11 +37,12 @@ class Dispatcher:
             SchedulerName.GREEDY: GreedyScheduler(),
             SchedulerName.WINDOW: WindowScheduler(),
         }[settings.scheduler]
-        self._has_uplinks = False
+        self._first_uplink_at = inf
 
     def record_uplink(self, collar: CollarState, uplink: Uplink, frame_gap: int, elapsed_s: float) -> None:
         """Record the new uplink that `collar` reflects, `frame_gap` frames after the previous one."""
-        self._has_uplinks = True
+        if self._first_uplink_at == inf:
+            self._first_uplink_at = collar.uplink_at
         collar.uplink_interval_s = elapsed_s / (frame_gap or 1)
         _detect_late_webhook(collar)
         self.gateways.record_receptions(collar.receptions, frame_gap, collar.last_seen_at)
@@ -69,7 +71,8 @@ class Dispatcher:
             self.backlog.add_delivery(delivery)
             self._scheduler.add_delivery(delivery)
             self.answers.request_leases(collar, max(target.assigned_at, collar.uplink_at))
-            if collar.last_seen_at and not self._has_uplinks:
+            # Without the database, a standby adds each collar only at that collar's first uplink.
+            if collar.last_seen_at and not collar.uplink_at and target.assigned_at < self._first_uplink_at:
                 self._tracker.inherit_queue(dev_eui, address="")
 
     def end_delivery(self, dev_eui: str) -> None:
