@@ -130,6 +130,23 @@ async def test_check_reports_a_webhook_with_another_token(tts, chirpstack, diale
     assert "secret" not in json.dumps(findings)
 
 
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"format": "protobuf"},
+        {"field_mask": {"paths": ["up.uplink_message.decoded_payload"]}},
+        {"headers": {"Authorization": "secret"}},
+        {"headers": {"X-Token": "Bearer secret"}},
+        {"base_url": CUESTA_URL},
+    ],
+)
+async def test_tts_check_reports_a_webhook_that_the_nodes_cannot_use(tts, change):
+    await run_command("tts", tts, *SETUP)
+    tts.webhook |= change
+    exit_code, findings = await run_command("tts", tts, "check", "--webhook-token", "secret")
+    assert (exit_code, list(get_advice(findings))) == (1, ["Webhook"])
+
+
 async def test_tts_check_waits_while_it_is_rate_limited(tts):
     await run_command("tts", tts, *SETUP)
     tts.rate_limited_count = 2
@@ -216,11 +233,13 @@ async def test_chirpstack_region_file_is_checked(chirpstack, tmp_path):
     path = tmp_path / "region_eu868.toml"
     path.write_text(
         '[[regions]]\nid = "eu868"\n[regions.network]\nrx1_delay = 5\nrx2_dr = 0\nrx_window = 2\n'
+        "rx1_dr_offset = 2\nrepeater_compatible = true\nrx2_frequency = 868100000\n"
     )
     _, findings = await run_command("chirpstack", chirpstack, *SETUP, "--region-file", path)
     assert "rx2_dr = 3" in get_advice(findings)["RX2 data rate"]
     assert "rx1_delay = 1" in get_advice(findings)["RX1 delay"]
     assert "CUESTA_RX_WINDOW=2" in get_advice(findings)["Receive window"]
+    assert {"rx1_dr_offset", "repeater_compatible", "rx2_frequency"} <= get_advice(findings).keys()
     path.write_text("[api]\n")
     with pytest.raises(CommandError, match="missing required field `regions`"):
         await run_command("chirpstack", chirpstack, "check", "--region-file", path)

@@ -4,11 +4,13 @@ import pytest
 from msgspec import structs
 
 from cuesta.domain.airtime import AirtimeGrant
-from cuesta.lorawan.airtime import DataRate
+from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
 from cuesta.lorawan.events import DownlinkSent, Join, Reception
 from cuesta.lorawan.regions import EU868, Channel
 from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, LoggedDownlink
-from cuesta.protocol.fence import Assignment
+from cuesta.protocol.fence import NO_FENCE, Assignment
+from cuesta.reconciler.airtime.gateways import GatewayTable
+from cuesta.reconciler.settings import DeliverySettings
 from tests.reconciler.harness import Ranch
 from tests.support.fences import create_paddock
 
@@ -17,8 +19,10 @@ MAC_FRAME_S = 2.793472  # This is the airtime of 51 bytes of MAC commands at SF1
 
 
 class Driver(Ranch):
-    def __init__(self, *assignments):
-        super().__init__(network_server="chirpstack", max_downlinks_per_minute=0)
+    def __init__(self, *assignments, network_server="chirpstack"):
+        super().__init__(
+            network_server=network_server, max_downlinks_per_minute=0, network_enforces_duty_cycle=False
+        )
         self.collar = self.add_collar(*assignments)
         self.downlinks = self.reconciler.other_downlinks
         self.account = self.gateways["near"].get_account(EU868.get_sub_band(FREQUENCY_HZ))
@@ -180,3 +184,85 @@ def test_a_device_that_the_key_cannot_read_leaves_airtime_for_fragments():
         driver.downlinks.record_denied_read(sensor.dev_eui, driver.now + 7)
     assert 6 < driver.count_charged_frames() < 7
     assert driver.send_uplink()
+
+
+def test_a_full_gateway_stops_a_fragment_although_the_server_should_prefer_another():
+    driver = Driver(Assignment(1, create_paddock(1)))
+    driver.account.others.add_charge(driver.now + 3600, 36)
+    assert (
+        driver.send_uplink(receptions=[Reception("private", -114, -2), Reception("near", -125, -13)]) is None
+    )
+
+
+@pytest.mark.parametrize("first_counter", [65_534, 70_000])
+def test_logged_counters_have_16_bits(first_counter):
+    driver = Driver()
+    driver.send_uplink(frame_gap=first_counter + 4)
+    answers = [driver.build_logged_frame("near", 51, (first_counter + index) % 2**16) for index in range(4)]
+    driver.read_counters(4, log=FrameLog((first_counter - 20) % 2**16, [], answers))
+    assert driver.count_charged_frames() == 4
+
+
+def test_a_fragment_is_charged_with_the_mac_commands_that_fit_its_frame():
+    driver = Driver(Assignment(1, NO_FENCE))
+    payload = driver.send_uplink(frame_gap=0)
+    driver.report_sent(0)
+    expected_s = compute_downlink_airtime_s(len(payload) + 15, DataRate(12))
+    assert driver.account.get_used_s(driver.now) == pytest.approx(expected_s)
+    frame = structs.replace(driver.build_logged_frame("near", len(payload) + 6, 0), port=10)
+    driver.read_counters(1, log=FrameLog(0, [], [frame]))
+    expected_s = compute_downlink_airtime_s(frame.payload_bytes, DataRate(12))
+    assert driver.account.get_used_s(driver.now) == pytest.approx(expected_s)
+
+
+def test_a_sent_event_does_not_cancel_the_read_for_missed_uplinks(driver):
+    driver.read_counters(0)
+    driver.send_uplink(frame_gap=3)
+    driver.report_sent(2, has_foreign_id=True)
+    assert driver.collar.dev_eui in driver.downlinks.pop_due_reads(driver.now + 7)
+
+
+def test_join_accepts_are_charged_before_any_uplink():
+    driver = Driver()
+    driver.handle_event(Join(driver.collar.dev_eui))
+    driver.read_counters(0, log=FrameLog(0, [driver.build_logged_frame("near", 51)]))
+    assert driver.count_charged_frames() == 1
+
+
+def test_an_unread_answer_survives_a_change_of_owner(driver):
+    [(_, airtime_s)] = driver.account.build_report(driver.now, is_in_use=False).charges
+    assert airtime_s == pytest.approx(MAC_FRAME_S)
+    [contact] = driver.reconciler.drain_contacts()
+    successor = Driver()
+    successor.now = successor.reconciler.owned_since = driver.now + 3
+    successor.update_record(successor.collar, last_seen_at=contact.seen_at, uplink_order=contact.uplink_order)
+    log = FrameLog(0, [], [successor.build_logged_frame("near", 51, uplink_counter=0)])
+    successor.send_uplink()
+    successor.read_counters(1, after_s=0, log=log)
+    successor.read_counters(1, log=log)
+    assert successor.count_charged_frames() == 1
+
+
+def test_the_lease_for_a_new_edit_covers_a_slow_fragment():
+    settings = DeliverySettings("chirpstack")
+    ranch = Ranch(GatewayTable(settings, is_shared=True), network_server="chirpstack")
+    collar = ranch.add_collar()
+    ranch.request_payload(collar, spreading_factor=12)
+    ranch.update_record(collar, assignments=(Assignment(1, create_paddock(1)),))
+    account = ranch.gateways["near"].get_account(EU868.get_sub_band(FREQUENCY_HZ))
+    assert account.build_report(ranch.now, is_in_use=True).requested_lease_s >= MAC_FRAME_S
+
+
+def test_reported_frames_are_charged_behind_a_server_without_counters():
+    driver = Driver(network_server="tts")
+    driver.send_uplink()
+    driver.handle_event(Join(driver.collar.dev_eui))
+    driver.request_payload(driver.collar, spreading_factor=8)
+    driver.handle_event(DownlinkSent(driver.collar.dev_eui, driver.now + 1, has_foreign_id=True))
+    expected_s = MAC_FRAME_S + compute_downlink_airtime_s(242, DataRate(8))
+    assert driver.account.get_used_s(driver.now) == pytest.approx(expected_s)
+
+
+def test_a_metric_read_with_a_wrong_clock_expires_no_charge(driver):
+    driver.reconciler.get_gateway_loads(driver.now + 7200)
+    assert driver.count_charged_frames() == 1

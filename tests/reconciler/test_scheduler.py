@@ -7,9 +7,11 @@ from msgspec import structs
 
 from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
 from cuesta.lorawan.events import DownlinkSent, Reception
+from cuesta.lorawan.regions import Channel
+from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, LoggedDownlink
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.fence import Assignment, Fence
-from cuesta.protocol.fragment import NO_HINT, PollHint, decode_fragment
+from cuesta.protocol.fragment import NO_HINT, PORT, PollHint, decode_fragment
 from cuesta.reconciler.settings import DeliverySettings
 from tests.reconciler.harness import START, STRONG, Ranch
 from tests.support.fences import create_paddock
@@ -109,9 +111,17 @@ def test_slot_is_held_for_the_last_collar_of_an_older_edit():
 
 def test_backend_keeps_the_duty_cycle_where_the_network_does_not():
     ranch = Ranch(network_server="chirpstack", max_downlinks_per_minute=0)
-    payloads = [
-        ranch.exchange_frames(ranch.add_collar(NEW), after_s=4, spreading_factor=12) for _ in range(50)
-    ]
+    downlinks = ranch.reconciler.other_downlinks
+    payloads = []
+    for _ in range(50):
+        collar = ranch.add_collar(NEW)
+        payloads.append(payload := ranch.exchange_frames(collar, after_s=4, spreading_factor=12))
+        if payload:  # The frame log shows that the frame had no MAC commands.
+            frame = LoggedDownlink(
+                ranch.now, "near", Channel(868_100_000, DataRate(12)), len(payload), 1, 0, PORT
+            )
+            read = downlinks.record_counters(collar.dev_eui, DownlinkCounters(1, 0), ranch.now + 7)
+            downlinks.charge_frames(read, FrameLog(0, [], [frame]), ranch.now)
     airtime_s = sum(compute_downlink_airtime_s(len(payload), DataRate(12)) for payload in payloads if payload)
     assert 33 < airtime_s <= 36
 

@@ -16,7 +16,7 @@ from urllib.parse import urlsplit
 from tests.reproductions.support.commands import run_command
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.receivers import Receiver
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -65,6 +65,5 @@ def find_violations(cluster):
             yield f"check exits 0 for {str(change).replace(token, 'TOKEN')}, but an uplink gets {status}"
 
 
-@mark_open_bug()
 def test_check_accepts_refused_authorization(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -14,7 +14,7 @@ from tests.reproductions.support.chirpstack_mock import ChirpStackMock
 from tests.reproductions.support.chirpstack_site import Site
 from tests.reproductions.support.clusters import start_cluster
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 MAC_BYTES = 11
 
@@ -32,7 +32,6 @@ def find_violations(cluster, is_control=IS_CONTROL):
     return site.find_violations()
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_chirpstack_mac_commands_in_fragments():
     with start_cluster(mock_class=ChirpStackMock) as cluster:
         assert_no_violations(find_violations(cluster))

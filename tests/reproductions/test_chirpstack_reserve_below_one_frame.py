@@ -20,7 +20,7 @@ from tests.reproductions.support.chirpstack_mock import ChirpStackMock
 from tests.reproductions.support.chirpstack_site import Site
 from tests.reproductions.support.clusters import start_cluster
 from tests.reproductions.support.shapes import build_polygon
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def list_process_tree(pid):
@@ -53,7 +53,6 @@ def find_violations(cluster, is_control=IS_CONTROL):
     return [] if outage_count else [summary]
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_chirpstack_reserve_below_one_frame():
     with start_cluster(mock_class=ChirpStackMock) as cluster:
         assert_no_violations(find_violations(cluster))

@@ -20,7 +20,7 @@ from tests.reproductions.support.chirpstack_site import Site
 from tests.reproductions.support.clusters import start_cluster
 from tests.reproductions.support.responses import send_request
 from tests.reproductions.support.shapes import build_polygon
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster, is_control=IS_CONTROL):
@@ -52,7 +52,6 @@ def find_owner_pid(nodes):
     raise AssertionError("no node's metrics show a handled webhook")
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_chirpstack_restart_erases_unread_answers():
     with start_cluster(mock_class=ChirpStackMock, node_count=3) as cluster:
         assert_no_violations(find_violations(cluster))

@@ -13,7 +13,7 @@ from tests.reproductions.support.chirpstack_mock import ChirpStackMock
 from tests.reproductions.support.chirpstack_site import Site
 from tests.reproductions.support.clusters import start_cluster
 from tests.reproductions.support.shapes import build_polygon
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster, is_control=IS_CONTROL):
@@ -29,7 +29,6 @@ def find_violations(cluster, is_control=IS_CONTROL):
     return site.find_violations()
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_chirpstack_txack_cancels_counter_read():
     with start_cluster(mock_class=ChirpStackMock) as cluster:
         assert_no_violations(find_violations(cluster))

@@ -18,7 +18,7 @@ from urllib.parse import parse_qs, urlsplit
 
 from tests.reproductions.support.clusters import EXECUTABLE
 from tests.reproductions.support.tts_mock import MockHandler
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 RIGHTS = ["RIGHT_APPLICATION_TRAFFIC_READ", "RIGHT_APPLICATION_TRAFFIC_DOWN_WRITE"]
 webhook = {}
@@ -64,6 +64,5 @@ def find_violations():
             yield f"`check` exits 0 after the change {change}: {result.stdout}"
 
 
-@mark_open_bug()
 def test_tts_check_accepts_unusable_webhook():
     assert_no_violations(find_violations())

@@ -15,7 +15,7 @@ from tests.reproductions.support.chirpstack_site import Site
 from tests.reproductions.support.clocks import set_clock_offset, start_cluster_with_clock
 from tests.reproductions.support.responses import send_request
 from tests.reproductions.support.shapes import build_polygon
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -35,7 +35,6 @@ def find_violations(cluster):
     return site.find_violations()
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_wrong_node_clock_erases_airtime_charges():
     with start_cluster_with_clock(
         mock_class=ChirpStackMock, variables={"FAKETIME_SKIP_CMDS": "postgres"}

@@ -41,8 +41,9 @@ def check_webhook_token(url: str, headers: Mapping[str, str], expected_token: st
     """`url` and `headers` are those of the registered webhook. The finding contains neither token."""
     if expected_token is None:
         return Finding("Webhook", "ok", url, "Set CUESTA_WEBHOOK_TOKEN to check its token too.")
-    if not any(expected_token in value.split() for value in headers.values()):
-        return Finding("Webhook", "change", "its token is not CUESTA_WEBHOOK_TOKEN", SETUP_REMEDY)
+    values = [value.strip() for name, value in headers.items() if name.lower() == "authorization"]
+    if values != [f"Bearer {expected_token}"]:
+        return Finding("Webhook", "change", "its bearer token is not CUESTA_WEBHOOK_TOKEN", SETUP_REMEDY)
     return Finding("Webhook", "ok", url)
 
 

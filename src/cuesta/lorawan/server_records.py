@@ -3,11 +3,13 @@
 from collections.abc import Sequence
 from math import inf
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from cuesta.lorawan.airtime import compute_downlink_airtime_s
 from cuesta.lorawan.data_rate_index import encode_downlink_data_rate
 from cuesta.lorawan.regions import Channel, Region, SubBand
+
+_LOGGED_COUNTER_COUNT = 2**16
 
 
 class DownlinkCounters(Struct, frozen=True, gc=False):
@@ -51,6 +53,27 @@ class FrameLog(Struct, frozen=True):
     first_uplink_counter: float = inf  # The log has the answers to all uplinks from this one on.
     join_accepts: list[LoggedDownlink] = []
     answers: list[LoggedDownlink] = []
+
+    def extend_counters(self, uplink_counter: int, downlink_counter: int) -> "FrameLog":
+        """A frame has only the low 16 bits of its counter. Take the others from these full counters."""
+        answers = [
+            structs.replace(
+                each,
+                uplink_counter=_extend_counter(each.uplink_counter, uplink_counter),
+                counter=_extend_counter(each.counter, downlink_counter),
+            )
+            for each in self.answers
+        ]
+        first = self.first_uplink_counter
+        return FrameLog(
+            first if first == inf else _extend_counter(int(first), uplink_counter), self.join_accepts, answers
+        )
+
+
+def _extend_counter(counter: int, reference: int) -> int:
+    """Return the counter with these low bits that is nearest to `reference`. An unknown one stays -1."""
+    wrap_count = round((reference - counter) / _LOGGED_COUNTER_COUNT) if counter >= 0 else 0
+    return counter + wrap_count * _LOGGED_COUNTER_COUNT
 
 
 class GatewayLog(Struct, frozen=True):

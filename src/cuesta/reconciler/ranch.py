@@ -67,15 +67,15 @@ class RanchReconciler:
         self._uplink_log = UplinkLog()
         self.downlinks = DownlinkTracker(settings)
         self.group_frames = GroupFrames(settings, gateways, self.downlinks)
-        self._server_events = ServerEvents(settings, gateways, self.downlinks)
         self._dispatcher = Dispatcher(settings, gateways, self.downlinks)
         self.groups = GroupCoordinator(settings, self._collars, self._dispatcher.backlog, self.group_frames)
         self.estimator = CompletionEstimator(
             settings, self._dispatcher, self.groups, self.link_survey, self._collars
         )
         self.other_downlinks = (
-            OtherDownlinks(settings, gateways) if settings.reads_downlink_counters else None
+            OtherDownlinks(settings, gateways) if settings.must_enforce_duty_cycle else None
         )
+        self._server_events = ServerEvents(settings, gateways, self.downlinks, self.other_downlinks)
         self._encoding = settings.encoding
         self.contacts = UnsavedContacts()
         self.owned_since = inf  # From this time on, no other node has handled the ranch's uplinks.

@@ -86,8 +86,9 @@ def parse_frame_log(entries: Iterable[Any]) -> FrameLog:
         payload = body["phy_payload"]["payload"]
         if entry.description.endswith("DataUp"):
             uplink_counter = payload["fhdr"]["f_cnt"]
-            first_uplink_counter = min(first_uplink_counter, uplink_counter)
+            first_uplink_counter = uplink_counter if first_uplink_counter == inf else first_uplink_counter
         elif entry.description == "JoinAccept":
+            first_uplink_counter = inf
             join_accepts.append(_build_downlink(entry, body["tx_info"], _JOIN_ACCEPT_PAYLOAD_BYTES))
         elif entry.description.endswith("DataDown"):
             data = payload["frm_payload"] or ""

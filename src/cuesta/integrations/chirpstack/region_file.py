@@ -6,10 +6,18 @@ from typing import Annotated
 import msgspec
 
 from cuesta.integrations.findings import RECOMMENDED_RX2_INDEX, Finding, check_rx2_data_rate
+from cuesta.lorawan.regions import REGIONS
 
 _RX1_ADVICE = "Set rx1_delay = 1. Only a device profile's excess over it gives the backend time to enqueue."
-# The backend predicts each downlink's gateway and window from the defaults of these settings.
-_FIXED_SETTINGS = ("rx2_prefer_on_rx1_dr_lt", "rx2_prefer_on_link_budget", "gateway_prefer_min_margin")
+# The backend predicts each downlink's gateway, window and size from the defaults of these settings.
+_FIXED_SETTINGS = (
+    "rx2_prefer_on_rx1_dr_lt",
+    "rx2_prefer_on_link_budget",
+    "gateway_prefer_min_margin",
+    "rx1_dr_offset",
+    "repeater_compatible",
+)
+_RX2_FREQUENCIES_HZ = {0, *(region.get_rx2_channel(12).frequency_hz for region in REGIONS.values())}
 
 
 class _Network(msgspec.Struct):
@@ -17,6 +25,9 @@ class _Network(msgspec.Struct):
     rx2_prefer_on_rx1_dr_lt: int = 0
     rx2_prefer_on_link_budget: bool = False
     gateway_prefer_min_margin: float = 10.0
+    rx1_dr_offset: int = 0
+    repeater_compatible: bool = False
+    rx2_frequency: int = 0
     rx1_delay: int = 1
     rx2_dr: Annotated[int, msgspec.Meta(ge=0, le=13)] = 0
 
@@ -45,6 +56,9 @@ def check_region_file(path: Path | None, rx2_spreading_factor: int, rx_window: i
         if network.rx_window != rx_window:
             advice = f"Set CUESTA_RX_WINDOW={network.rx_window} on the nodes."
             results.append(Finding("Receive window", "change", f"{network.rx_window} ({scope})", advice))
+        if network.rx2_frequency not in _RX2_FREQUENCIES_HZ:
+            advice = "Use the region's standard frequency."
+            results.append(Finding("rx2_frequency", "change", f"{network.rx2_frequency} ({scope})", advice))
         results += [
             Finding(name, "change", f"{getattr(network, name)} ({scope})", "Remove it, to use the default.")
             for name in _FIXED_SETTINGS

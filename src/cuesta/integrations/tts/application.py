@@ -123,7 +123,9 @@ class TtsApplication:
         return Finding("Duty cycle", "unknown", "the key cannot list and view gateways", _DUTY_CYCLE_REMEDY)
 
     async def _check_webhook(self, expected_token: str | None) -> Finding:
-        field_mask = ",".join(("base_url", "headers", "paused", "health_status", *_MESSAGE_TYPES))
+        field_mask = ",".join(
+            ("base_url", "format", "field_mask", "headers", "paused", "health_status", *_MESSAGE_TYPES)
+        )
         try:
             webhook = await self._api.fetch_json(f"{self._webhook_path}?field_mask={field_mask}")
         except NotFoundError:
@@ -132,6 +134,8 @@ class TtsApplication:
             return Finding("Webhook", "change", "paused", findings.SETUP_REMEDY)
         if missing_types := [name for name in _MESSAGE_TYPES if webhook.get(name) is None]:
             return Finding("Webhook", "change", f"omits {', '.join(missing_types)}", findings.SETUP_REMEDY)
+        if defect := _find_webhook_defect(webhook):
+            return Finding("Webhook", "change", defect, findings.SETUP_REMEDY)
         if (failures := (webhook.get("health_status") or {}).get("unhealthy")) is not None:
             return Finding("Webhook", "change", _describe_failures(failures), _UNHEALTHY_ADVICE)
         return findings.check_webhook_token(webhook["base_url"], webhook.get("headers") or {}, expected_token)
@@ -174,3 +178,17 @@ class TtsApplication:
         except NotFoundError:
             return {}
         return (device.get("mac_state") or {}).get("desired_parameters") or {}
+
+
+def _find_webhook_defect(webhook: dict[str, Any]) -> str | None:
+    """Return why the nodes cannot read the messages of `webhook`, or None."""
+    if "/v1/webhooks/tts/" not in f"{webhook['base_url']}/":
+        return f"{webhook['base_url']} lacks the path /v1/webhooks/tts"
+    if webhook.get("format") != "json":
+        return f"its format is {webhook.get('format')}, not json"
+    paths = (webhook.get("field_mask") or {}).get("paths") or ["up"]
+    prefixes = tuple(f"{path}." for path in paths)
+    missing = (
+        each for each in FIELD_MASK_PATHS if each.startswith("up.") and not f"{each}.".startswith(prefixes)
+    )
+    return next((f"its filter omits {path}" for path in missing), None)

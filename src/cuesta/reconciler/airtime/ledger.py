@@ -7,10 +7,17 @@ spent, so a node that fails, or that cannot report, never makes them exceed the 
 (journal/shared-airtime.md).
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from math import ceil, inf
 
-from cuesta.domain.airtime import LEASE_DURATION_S, AirtimeGrant, AirtimeReport, Charge, MeasuredAirtime
+from cuesta.domain.airtime import (
+    LEASE_DURATION_S,
+    AirtimeGrant,
+    AirtimeReport,
+    Charge,
+    MeasuredAirtime,
+    sum_charges,
+)
 from cuesta.lorawan.duty_cycle import HOUR_S
 from cuesta.lorawan.regions import SubBand
 
@@ -58,6 +65,10 @@ class Charges:
             self._next_expiry = min(self._airtimes_s, default=inf)
         return self._total_s
 
+    def peek_total_s(self, now: float) -> float:
+        """Unlike `get_total_s`, remove no expired charge, so that `now` may be from a wrong clock."""
+        return self._total_s if now < self._next_expiry else sum_charges(self.list_charges(now), now)
+
     def list_charges(self, now: float) -> list[Charge]:
         return [charge for charge in self._airtimes_s.items() if charge[0] > now and charge[1] > 1e-9]
 
@@ -89,14 +100,17 @@ class AirtimeAccount:
         self._unreported_count = self._reporting_count = 0
 
     def get_used_s(self, now: float) -> float:
-        return self._limit_s - self.get_free_s(now)
+        return self._sum_used_s(Charges.peek_total_s, now)
 
     def get_free_s(self, now: float) -> float:
-        free_s = self._limit_s - (self.own.get_total_s(now) + self.others.get_total_s(now))
-        if unreadable_s := self.unreadable.get_total_s(now):
+        return self._limit_s - self._sum_used_s(Charges.get_total_s, now)
+
+    def _sum_used_s(self, get_total_s: Callable[[Charges, float], float], now: float) -> float:
+        used_s = get_total_s(self.own, now) + get_total_s(self.others, now) + get_total_s(self.unread, now)
+        if unreadable_s := get_total_s(self.unreadable, now):
             assumed_s = max(MAX_UNREADABLE_FRACTION * self._limit_s, unreadable_s - self._disproved_s)
-            free_s -= min(unreadable_s, assumed_s)
-        return free_s - self.unread.get_total_s(now)
+            used_s += min(unreadable_s, assumed_s)
+        return used_s
 
     def charge_frames(self, sent_at: float, airtime_s: float) -> None:
         self.own.add_charge(sent_at + FRAME_CHARGE_DURATION_S, airtime_s)
@@ -159,7 +173,8 @@ class AirtimeAccount:
             self.sub_band.min_frequency_hz,
             now,
             self._limit_s,
-            self.own.list_charges(now),
+            # A node that gives up its lease can stop before it has read the counters.
+            self.own.list_charges(now) + ([] if is_in_use else self.unread.list_charges(now)),
             held_lease_s=min(self.lease_s, self._max_lease_s),
             requested_lease_s=self._compute_request_s(now) * is_in_use,
             lease_charged_until=now + LEASE_CHARGE_DURATION_S,

@@ -4,11 +4,14 @@ No event reports a frame without a payload, such as a MAC command, but each adva
 counter. So an uplink counts as answered by one until the counter has been read, after its receive windows. If
 the counter shows a frame, the device's frame log gives its gateway and length. A frame that the log lacks is
 charged to every gateway that may have sent it (journal/unreported-downlinks.md).
+
+A server without readable counters has only its sent and join events charged, at their worst.
 """
 
 from collections import deque
 from collections.abc import Sequence
 from functools import lru_cache
+from itertools import product
 
 from msgspec import Struct
 
@@ -18,8 +21,8 @@ from cuesta.lorawan.server_records import DownlinkCounters, FrameLog
 from cuesta.protocol.fragment import PORT
 from cuesta.reconciler.airtime.gateways import Gateway, RanchGateways
 from cuesta.reconciler.airtime.ledger import FRAME_CHARGE_DURATION_S
-from cuesta.reconciler.airtime.reservation import Reservation
-from cuesta.reconciler.links.routes import list_candidates
+from cuesta.reconciler.airtime.reservation import Reservation, Transmission
+from cuesta.reconciler.links.routes import list_possible_senders
 from cuesta.reconciler.links.windows import Window, find_reported_window, find_window, list_windows
 from cuesta.reconciler.settings import DeliverySettings
 
@@ -38,8 +41,12 @@ class _UnreadUplink(Struct, gc=False):
     timestamp: float  # This time is on the network server's clock.
     frame_counter: int
     gateways: tuple[Gateway, ...]  # The server draws one of these, with weights that only its operator knows.
-    window: Window
+    windows: tuple[Window, ...]
     reservation: Reservation | None  # This is the reservation of the downlink that should answer the uplink.
+
+    @property
+    def window(self) -> Window:
+        return self.windows[0]
 
     def add_unread_airtime(self, sign: int, is_readable: bool = True) -> None:
         airtime_s = sign * self.window.compute_airtime_s(_MAC_FRAME_PAYLOAD_BYTES)
@@ -54,10 +61,13 @@ class _Device(Struct, gc=False):
     frame_counter: int = -1
     counters: DownlinkCounters | None = None  # These are the counters that were last read in this session.
     needs_log: bool = False  # `counters` can include the answer to an unread uplink.
+    has_missed_uplinks: bool = False  # Their answers need a read, even if every later one has a sent event.
     first_unread_counter: int = 0  # The answers to uplinks with a lower frame counter are charged.
     reported_counters: tuple[int, ...] = ()  # These are the counters of the sent events since the last read.
     unread_uplinks: tuple[_UnreadUplink, ...] = ()
     latest_uplink: _UnreadUplink | None = None
+    # These frames of the backend are charged with possible MAC commands. Each has its uplink's frame counter.
+    padded_frames: tuple[tuple[int, Transmission], ...] = ()
     join_count: int = 0  # This counts the joins that are not charged yet.
     logged_join_timestamp: float = 0.0  # This is the timestamp of the latest join accept that is charged.
 
@@ -72,6 +82,7 @@ class CounterRead(Struct, frozen=True):
     # This counts the frames that are neither reported nor reserved. Without `uplinks` it is an estimate.
     frame_count: float
     join_count: int
+    padded_frames: tuple[tuple[int, Transmission], ...] = ()
 
 
 class OtherDownlinks:
@@ -99,46 +110,72 @@ class OtherDownlinks:
             return
         if uplink.session_id != device.session_id or not 0 <= device.frame_counter < uplink.frame_counter:
             device.unread_uplinks = ()  # The unread uplinks stay charged.
+            device.padded_frames = ()
             device.counters = None if uplink.frame_counter else DownlinkCounters(0, 0)
             device.first_unread_counter = uplink.frame_counter - min(missed_count, _UPLINKS_PER_HOUR)
-            if uplink.frame_counter:
+            if uplink.frame_counter and self._settings.reads_downlink_counters:
                 self.new_dev_euis.append(uplink.dev_eui)
+        elif uplink.frame_counter > device.frame_counter + 1:
+            device.has_missed_uplinks = True
         device.session_id = uplink.session_id
         device.frame_counter = uplink.frame_counter
         channel = uplink.frequency_hz, uplink.spreading_factor, uplink.bandwidth_hz
         if uplink.receptions and (windows := list_windows(self._settings, *channel)):
-            gateways = self._list_gateways(uplink.receptions, uplink.spreading_factor)
+            gateways = self._list_gateways(uplink.receptions)
             unread = _UnreadUplink(
-                received_at, uplink.received_at, uplink.frame_counter, gateways, windows[0], reservation
+                received_at, uplink.received_at, uplink.frame_counter, gateways, windows, reservation
             )
+            device.latest_uplink = unread
+            if not self._settings.reads_downlink_counters:
+                self._charge_joins(device, received_at)
+                return
             unread.add_unread_airtime(1)
             if device.unread_uplinks:
                 _pop_unread_uplinks(device, received_at - FRAME_CHARGE_DURATION_S)
             device.unread_uplinks += (unread,)
-            device.latest_uplink = unread
             self.due_reads.append((received_at + READ_DELAY_S, uplink.dev_eui))
 
     def record_copy(self, uplink: Uplink, receptions: Sequence[Reception]) -> None:
         """`receptions` are those of all copies of the device's latest uplink."""
         for unread in self._get_device(uplink.dev_eui).unread_uplinks[-1:]:
             unread.add_unread_airtime(-1)
-            unread.gateways = self._list_gateways(receptions, uplink.spreading_factor) or unread.gateways
+            unread.gateways = self._list_gateways(receptions) or unread.gateways
             unread.add_unread_airtime(1)
 
     def record_event(self, event: NetworkEvent, now: float, is_charged: bool = False) -> None:
         """`is_charged` means that `event` reports a frame that its own downlink accounts for."""
         if isinstance(event, Join):
-            self._get_device(event.dev_eui).join_count += 1
-            self.due_reads.append((now + READ_DELAY_S, event.dev_eui))
+            device = self._get_device(event.dev_eui)
+            device.join_count += 1
+            if self._settings.reads_downlink_counters:
+                self.due_reads.append((now + READ_DELAY_S, event.dev_eui))
+            else:
+                self._charge_joins(device, now)
         elif isinstance(event, DownlinkSent):
             self._record_sent(self._get_device(event.dev_eui), event, now, is_charged)
+
+    def record_own_frame(self, dev_eui: str, frame: Transmission, payload_bytes: int) -> None:
+        """Let the next read refund the MAC commands that the answer to the latest uplink did not have."""
+        if (
+            self._settings.reads_downlink_counters
+            and frame.window.data_rate.spreading_factor >= _MIN_LOGGED_SPREADING_FACTOR
+            and frame.airtime_s > frame.window.compute_airtime_s(payload_bytes)
+        ):
+            device = self._get_device(dev_eui)
+            device.padded_frames = (*device.padded_frames[-_UPLINKS_PER_HOUR:], (device.frame_counter, frame))
 
     def pop_due_reads(self, now: float) -> list[str]:
         """Return the DevEUIs whose counters are due. An uplink with a sent event needs no read."""
         dev_euis = []
         while self.due_reads and self.due_reads[0][0] <= now:
             dev_eui = self.due_reads.popleft()[1]
-            if (device := self._get_device(dev_eui)).unread_uplinks or device.join_count:
+            device = self._get_device(dev_eui)
+            if (
+                device.unread_uplinks
+                or device.join_count
+                or device.has_missed_uplinks
+                or device.padded_frames
+            ):
                 dev_euis.append(dev_eui)
         return dev_euis
 
@@ -147,8 +184,10 @@ class OtherDownlinks:
     ) -> CounterRead | None:
         """Return None if nothing was sent. Otherwise pass the result to `charge_frames`."""
         device = self._get_device(dev_eui)
+        join_count, device.join_count = device.join_count, 0
+        device.has_missed_uplinks = False
         if device.latest_uplink is None:
-            return None
+            return CounterRead(device, range(0), (), (), 0, join_count) if join_count else None
         previous, reported_counters = device.counters, device.reported_counters
         uplinks = _pop_unread_uplinks(device, requested_at - READ_DELAY_S)
         end = device.unread_uplinks[0].frame_counter if device.unread_uplinks else device.frame_counter + 1
@@ -160,10 +199,10 @@ class OtherDownlinks:
             # A fragment stays charged for as long as its sent event is missing.
             frame_count -= sum(bool(each.reservation and each.reservation.is_charged) for each in uplinks)
         read = CounterRead(
-            device, uplink_counters, uplinks, reported_counters, frame_count, device.join_count
+            device, uplink_counters, uplinks, reported_counters, frame_count, join_count, device.padded_frames
         )
         device.first_unread_counter = end
-        device.join_count = 0
+        device.padded_frames = ()
         needs_log = device.needs_log and bool(uplinks)
         if previous is None:
             spreading_factor = device.latest_uplink.window.data_rate.spreading_factor
@@ -174,7 +213,7 @@ class OtherDownlinks:
         if previous is None or not device.unread_uplinks:  # `counters` can include a later uplink's answer.
             device.counters = counters
             device.reported_counters = ()
-        if frame_count > 0 or read.join_count or needs_log:
+        if frame_count > 0 or read.join_count or read.padded_frames or needs_log:
             return read
         for uplink in uplinks:
             uplink.add_unread_airtime(-1)
@@ -186,14 +225,13 @@ class OtherDownlinks:
         for uplink in _pop_unread_uplinks(device, requested_at - READ_DELAY_S):
             uplink.add_unread_airtime(-1)
             uplink.add_unread_airtime(1, is_readable=False)
-        self._charge_unlocated_frames(device, device.join_count, requested_at)
-        device.join_count = 0
+        self._charge_joins(device, requested_at)
 
     def charge_frames(self, read: CounterRead, log: FrameLog, now: float) -> None:
         """Charge the frames of `read` exactly if `log` has them, and otherwise at their worst."""
         device = read.device
-        latest = read.device.latest_uplink
-        assert latest
+        log = log.extend_counters(device.frame_counter, max(read.reported_counters, default=0))
+        _refund_padding(read, log)
         for uplink in read.uplinks:
             uplink.add_unread_airtime(-1)
         joins = [each for each in log.join_accepts if each.timestamp > device.logged_join_timestamp]
@@ -204,12 +242,16 @@ class OtherDownlinks:
             and not (each.port and (each.port == PORT or each.counter in read.reported_counters))
         ]
         device.logged_join_timestamp = joins[-1].timestamp if joins else device.logged_join_timestamp
+        latest = device.latest_uplink
+        clock_offset_s = (
+            latest.received_at - latest.timestamp if latest else now - device.logged_join_timestamp
+        )
         for frame in joins + answers:
             if window := find_window(self._settings, frame.channel):
                 account = self._gateways.use_account(
                     self._gateways.table[frame.gateway_id], window.sub_band, now
                 )
-                sent_at = min(frame.timestamp + latest.received_at - latest.timestamp, now)
+                sent_at = min(frame.timestamp + clock_offset_s, now)
                 account.charge_other_frames(sent_at, window.compute_airtime_s(frame.payload_bytes))
         unlogged_count = read.frame_count - len(answers)
         if not read.uplinks:  # The log is better than an estimate, as far back as it reaches.
@@ -217,8 +259,18 @@ class OtherDownlinks:
             unlogged_count = read.frame_count * len(unlogged_counters) / max(len(read.uplink_counters), 1)
         for uplink in read.uplinks if unlogged_count > 0 else ():
             self._charge_gateways(uplink.gateways, uplink.window, now, 1)
-        count = max(unlogged_count - len(read.uplinks), 0) + max(read.join_count - len(joins), 0)
-        self._charge_unlocated_frames(device, count, now)
+        self._charge_unlocated_frames(device, max(unlogged_count - len(read.uplinks), 0), now)
+        unlogged_join_count = max(read.join_count - len(joins), 0)
+        if latest:
+            self._charge_unlocated_frames(device, unlogged_join_count, now)
+        else:
+            device.join_count += unlogged_join_count
+
+    def _charge_joins(self, device: _Device, now: float) -> None:
+        """Charge the join accepts at their worst, once an uplink has shown the device's gateways."""
+        if device.latest_uplink:
+            self._charge_unlocated_frames(device, device.join_count, now)
+            device.join_count = 0
 
     def _charge_unlocated_frames(self, device: _Device, count: float, now: float) -> None:
         """No uplink shows their channel, so each sub-band is charged at the latest data rate."""
@@ -240,8 +292,8 @@ class OtherDownlinks:
             device = self._devices[dev_eui] = _Device()
         return device
 
-    def _list_gateways(self, receptions: Sequence[Reception], spreading_factor: int) -> tuple[Gateway, ...]:
-        candidates = list_candidates(self._settings, receptions, spreading_factor)
+    def _list_gateways(self, receptions: Sequence[Reception]) -> tuple[Gateway, ...]:
+        candidates = list_possible_senders(receptions)
         gateways = tuple([self._gateways.table[reception.gateway_id] for reception in candidates])
         return self._intern_gateways(gateways)
 
@@ -252,8 +304,15 @@ class OtherDownlinks:
             if 0 <= event.sent_at - unread.timestamp < READ_DELAY_S:  # An uplink has at most one answer.
                 device.unread_uplinks = device.unread_uplinks[:-1]
                 unread.add_unread_airtime(-1)
-        if not is_charged and event.gateway_id and (window := find_reported_window(self._settings, event)):
-            account = self._gateways.use_account(self._gateways.table[event.gateway_id], window.sub_band, now)
+        if is_charged:
+            return
+        latest = device.latest_uplink
+        if event.gateway_id and (window := find_reported_window(self._settings, event)):
+            routes = [(self._gateways.table[event.gateway_id], window)]
+        else:
+            routes = list(product(latest.gateways, latest.windows)) if latest else []
+        for gateway, window in routes:
+            account = self._gateways.use_account(gateway, window.sub_band, now)
             # The event omits the payload's length.
             account.charge_other_frames(now, window.compute_airtime_s(window.payload_limit))
 
@@ -261,6 +320,19 @@ class OtherDownlinks:
         for gateway in gateways:
             account = self._gateways.use_account(gateway, window.sub_band, now)
             account.charge_other_frames(now, count * window.compute_airtime_s(_MAC_FRAME_PAYLOAD_BYTES))
+
+
+def _refund_padding(read: CounterRead, log: FrameLog) -> None:
+    sizes = {
+        (each.uplink_counter, each.gateway_id, each.channel.data_rate): each.payload_bytes
+        for each in log.answers
+        if each.port == PORT
+    }
+    for uplink_counter, frame in read.padded_frames:
+        gateway, window = frame.gateway, frame.window
+        if size := sizes.get((uplink_counter, gateway.gateway_id, window.data_rate)):
+            account = gateway.get_account(window.sub_band)
+            account.charge_frames(frame.start, window.compute_airtime_s(size) - frame.airtime_s)
 
 
 def _pop_unread_uplinks(device: _Device, until: float) -> list[_UnreadUplink]:

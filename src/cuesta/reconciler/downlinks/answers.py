@@ -10,8 +10,9 @@ from math import inf
 
 from msgspec import Struct
 
+from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
 from cuesta.lorawan.events import QueueUpdate, Reception, Uplink
-from cuesta.protocol.fragment import PORT
+from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PORT
 from cuesta.reconciler.airtime.gateways import Gateway, RanchGateways
 from cuesta.reconciler.airtime.ledger import FRAME_CHARGE_DURATION_S, MAX_ITEM_LIFETIME_S, AirtimeAccount
 from cuesta.reconciler.airtime.reservation import Reservation, build_reservation
@@ -19,8 +20,8 @@ from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.machine import Downlink, FragmentKey, Signal
 from cuesta.reconciler.downlinks.sent_events import SENT_EVENT_TIMEOUT_S
 from cuesta.reconciler.downlinks.tracker import DownlinkQueue, DownlinkTracker
-from cuesta.reconciler.links.routes import Route, list_candidates
-from cuesta.reconciler.links.windows import Window, list_slowest_windows, list_windows
+from cuesta.reconciler.links.routes import Route, list_possible_senders
+from cuesta.reconciler.links.windows import Window, compute_charge_s, list_slowest_windows, list_windows
 from cuesta.reconciler.scheduling.expected_uplinks import IDLE_INTERVAL_S, INTERVAL_JITTER
 from cuesta.reconciler.settings import DeliverySettings
 
@@ -61,7 +62,10 @@ class Answers:
         gateways = self._gateways
         for reception in collar.receptions if gateways.table.is_leased else ():
             for window in list_slowest_windows(self._settings):
-                gateways.use_account(gateways.table[reception.gateway_id], window.sub_band, now)
+                account = gateways.use_account(gateways.table[reception.gateway_id], window.sub_band, now)
+                # The smallest lease, like the reserve, is less than one slow fragment.
+                airtime_s = compute_downlink_airtime_s(MAX_FRAGMENT_BYTES, DataRate(collar.spreading_factor))
+                account.unpaid_airtime_s = max(account.unpaid_airtime_s, airtime_s)
 
     def add_downlink(self, answer: Answer, payload: bytes, fragment: FragmentKey | None = None) -> bool:
         """Return False if `payload` must not be enqueued, because it could exceed a duty cycle."""
@@ -116,7 +120,6 @@ class Answers:
         interval_s = collar.uplink_interval_s
         if not 2 * ITEM_LIFETIME_S < interval_s < 2 * IDLE_INTERVAL_S:
             interval_s = IDLE_INTERVAL_S
-        charged_until = answer.arrived_at + MAX_ITEM_LIFETIME_S + FRAME_CHARGE_DURATION_S
         airtimes_s = self._bound_airtimes(collar, len(payload), covers_later_uplinks=True)
         for offset_s in _ADVANCE_OFFSETS_S:
             delay_s = interval_s * (1 - INTERVAL_JITTER) + offset_s
@@ -124,6 +127,7 @@ class Answers:
             item.uplink_timestamp += delay_s
             item.set_lifetime(self._lifetime_s)
             item.success_probability = answer.routes[0].success_probability
+            charged_until = item.write_deadline + FRAME_CHARGE_DURATION_S
             item.reservation = Reservation((), airtimes_s, charged_until, covers_later_uplinks=True)
             queue = self._tracker.add_answer(item, due_at=item.decided_at)
             queue.advance_items += (item,)
@@ -135,15 +139,14 @@ class Answers:
         """Return the most airtime that one frame to `collar` can take from each account."""
         settings, table = self._settings, self._gateways.table
         windows = list_windows(settings, collar.frequency_hz, collar.spreading_factor, collar.bandwidth_hz)
-        candidates = list_candidates(settings, collar.receptions, collar.spreading_factor)
-        gateways = [table[each.gateway_id] for each in candidates]
+        gateways = [table[each.gateway_id] for each in list_possible_senders(collar.receptions)]
         if covers_later_uplinks or self._has_separate_copies:
             gateways += [each for gateway in gateways for each in gateway.neighbours]
         airtimes_s = {}
         for window in list_slowest_windows(settings) if covers_later_uplinks else windows:
             for gateway in gateways:
                 account = self._gateways.use_account(gateway, window.sub_band, collar.uplink_at)
-                airtimes_s[account] = window.compute_airtime_s(min(payload_bytes, window.payload_limit))
+                airtimes_s[account] = compute_charge_s(settings, window, payload_bytes)
         return airtimes_s
 
 

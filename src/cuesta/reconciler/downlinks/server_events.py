@@ -9,6 +9,7 @@ from itertools import product
 from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, FailureKind, Join
 from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PORT
 from cuesta.reconciler.airtime.gateways import RanchGateways
+from cuesta.reconciler.airtime.other_downlinks import OtherDownlinks
 from cuesta.reconciler.airtime.reservation import Reservation, Transmission, charge_capacity
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.machine import (
@@ -21,23 +22,30 @@ from cuesta.reconciler.downlinks.machine import (
 from cuesta.reconciler.downlinks.sent_events import SENT_EVENT_TIMEOUT_S
 from cuesta.reconciler.downlinks.tracker import DownlinkTracker
 from cuesta.reconciler.links.routes import list_candidates
-from cuesta.reconciler.links.windows import find_reported_window, list_windows
+from cuesta.reconciler.links.windows import compute_charge_s, find_reported_window, list_windows
 from cuesta.reconciler.settings import DeliverySettings
 
 
 class ServerEvents:
-    def __init__(self, settings: DeliverySettings, gateways: RanchGateways, tracker: DownlinkTracker) -> None:
+    def __init__(
+        self,
+        settings: DeliverySettings,
+        gateways: RanchGateways,
+        tracker: DownlinkTracker,
+        other_downlinks: OtherDownlinks | None,
+    ) -> None:
         self._settings = settings
         self._gateways = gateways
         self._tracker = tracker
+        self._other_downlinks = other_downlinks
         self._sent_events = tracker.sent_events
 
     def record_sent(self, collar: CollarState, event: DownlinkSent, now: float) -> bool:
         """Return whether `event` is that of a downlink of this node."""
         self._sent_events.are_enabled = True
         if not event.is_own(PORT):
-            # Where counters are read, OtherDownlinks charges the frame. The event omits its length.
-            if not self._settings.reads_downlink_counters:
+            # Where the backend keeps the duty cycle, OtherDownlinks charges the frame.
+            if not self._settings.must_enforce_duty_cycle:
                 charge_capacity(self._locate_unreserved_frame(collar, event, MAX_FRAGMENT_BYTES, now))
             return False
         queue = self._tracker.get_queue(event.dev_eui)
@@ -65,7 +73,11 @@ class ServerEvents:
             # A prediction cannot keep a legal limit, and only the latest uplink's routes are known.
             is_reserved &= 0 <= event.sent_at - collar.uplink_timestamp < SENT_EVENT_TIMEOUT_S
             transmissions += self._list_other_routes(collar, transmissions[0], downlink.payload_bytes)
-        downlink.apply_signal(Signal.SENT if is_reserved else Signal.SENT_UNRESERVED, transmissions)
+        is_charged = downlink.apply_signal(
+            Signal.SENT if is_reserved else Signal.SENT_UNRESERVED, transmissions
+        )
+        if is_charged and transmissions and self._other_downlinks:
+            self._other_downlinks.record_own_frame(event.dev_eui, transmissions[0], downlink.payload_bytes)
         return True
 
     def record_failure(self, event: DownlinkFailed) -> None:
@@ -119,7 +131,7 @@ class ServerEvents:
             gateways = [gateway] if event.gateway_id else reservation.candidates
             self._sent_events.learn_limits(gateways, routes[0].start, is_sent=True)
         self._gateways.use_account(gateway, window.sub_band, downlink.decided_at)
-        airtime_s = window.compute_airtime_s(downlink.payload_bytes)
+        airtime_s = compute_charge_s(self._settings, window, downlink.payload_bytes)
         return Transmission(gateway, window, downlink.decided_at + window.offset_s, airtime_s)
 
     def _locate_unreserved_frame(
@@ -139,7 +151,7 @@ class ServerEvents:
         if start >= collar.uplink_at:
             self._sent_events.learn_limits(gateways, start, is_sent=True)
         self._gateways.use_account(gateway, window.sub_band, now)
-        return [Transmission(gateway, window, start, window.compute_airtime_s(payload_bytes))]
+        return [Transmission(gateway, window, start, compute_charge_s(settings, window, payload_bytes))]
 
     def _list_other_routes(
         self, collar: CollarState, likeliest: Transmission, payload_bytes: int
@@ -149,7 +161,9 @@ class ServerEvents:
             self._settings, collar.frequency_hz, collar.spreading_factor, collar.bandwidth_hz
         )
         return [
-            Transmission(gateway, window, likeliest.start, window.compute_airtime_s(payload_bytes))
+            Transmission(
+                gateway, window, likeliest.start, compute_charge_s(self._settings, window, payload_bytes)
+            )
             for gateway, window in product(gateways, windows)
             if (gateway, window.sub_band) != (likeliest.gateway, likeliest.window.sub_band)
         ]

@@ -39,10 +39,18 @@ def list_candidates(
 ) -> list[Reception]:
     """Select those of an uplink's `receptions` whose gateways the server considers."""
     if settings.profile.tries_all_gateways or not receptions:
-        return [reception for reception in receptions if reception.rank is not PathRank.NEVER]
+        return list_possible_senders(receptions)
     preferred_snr_db = REQUIRED_SNR_DB[spreading_factor] + _PREFERRED_MARGIN_DB
     min_snr_db = min(preferred_snr_db, max([reception.snr_db for reception in receptions], default=0.0))
     return [reception for reception in receptions if reception.snr_db >= min_snr_db]
+
+
+def list_possible_senders(receptions: Sequence[Reception]) -> list[Reception]:
+    """Select every reception whose gateway can answer. A legal limit must not depend on `list_candidates`.
+
+    No webhook shows that ChirpStack skips another tenant's private gateway, for example.
+    """
+    return [reception for reception in receptions if reception.rank is not PathRank.NEVER]
 
 
 class Router:

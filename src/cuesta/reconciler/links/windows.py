@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
 from cuesta.lorawan.events import DownlinkSent, Reception
-from cuesta.lorawan.regions import REGIONS, RX2_OFFSET_S, Channel, SubBand
+from cuesta.lorawan.regions import MAX_MAC_COMMAND_BYTES, REGIONS, RX2_OFFSET_S, Channel, SubBand
 from cuesta.lorawan.sensitivity import get_device_sensitivity_dbm
 from cuesta.reconciler.settings import DeliverySettings
 
@@ -74,6 +74,12 @@ def find_window(settings: DeliverySettings, channel: Channel) -> Window | None:
     """Return None if the region has no such downlink channel."""
     is_rx2 = channel == REGIONS[settings.region].get_rx2_channel(settings.rx2_spreading_factor)
     return _build_window(settings, channel, RX2_OFFSET_S * is_rx2)
+
+
+def compute_charge_s(settings: DeliverySettings, window: Window, payload_bytes: int) -> float:
+    """Return a frame's airtime. Where it keeps a legal limit, add the server's possible MAC commands."""
+    extra_bytes = MAX_MAC_COMMAND_BYTES * settings.must_enforce_duty_cycle
+    return window.compute_airtime_s(min(payload_bytes + extra_bytes, window.payload_limit))
 
 
 def compute_duty_cycle_rate(
