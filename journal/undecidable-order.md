@@ -22,6 +22,7 @@ The rules and their limits are now in `domain/report_order.py`.
 | Before | 7 | 3 | 592 | 2,796 |
 | Any escaped report as a successor over 32 counters; no lost period without a stored contact | 3 | 0 | 281 | 3,251 |
 | Final | 0 | 0 | 355 | 3,145 |
+| Final, on the fresh seeds 100,000 to 104,999 | 1 | 1 | 377 | 3,190 |
 
 Requiring continued counters after every ambiguous report, as in the second row, raised a further event in 38 of 1,000 runs with only rejoins, so it was narrowed.
 
@@ -29,6 +30,7 @@ Requiring continued counters after every ambiguous report, as in the second row,
 
 **What remains** has expected failures in `tests/storage/test_report_order.py` and in the property test.
 
+- The two unsafe runs among the fresh seeds, 100085 and 102235.
 - A late return. An escaped report and then an inside report of an unknown session are a rejoin and a return, or a replay during the escape. The alarm stays until the collar answers.
 - A further event. Escaped reports 1 and 3 around a crash leave the same database whether report 2 was a lost escape or an accepted return. The farmer is told again.
 - A merge. Misplaced reports can still join another escape. The animal is shown as escaped, and the proof is uncertain. Not all of these are undecidable.

@@ -59,8 +59,18 @@ def test_a_fault_neither_merges_nor_hides_escapes_and_a_further_one_is_uncertain
             assert any(each.is_uncertain for each in escapes), seed
 
 
-def test_all_faults_together_hide_no_escape_and_every_error_is_uncertain():
-    for seed, world in run_worlds(FAULTS, (*range(SEED_COUNT), *RARE_SEEDS)):
+@pytest.mark.parametrize(
+    "seeds",
+    [
+        (*range(SEED_COUNT), *RARE_SEEDS),
+        pytest.param(
+            [100085], marks=pytest.mark.xfail(strict=True, reason="An escape is hidden for a time.")
+        ),
+        pytest.param([102235], marks=pytest.mark.xfail(strict=True, reason="A wrong end is not uncertain.")),
+    ],
+)
+def test_all_faults_together_hide_no_escape_and_every_error_is_uncertain(seeds):
+    for seed, world in run_worlds(FAULTS, seeds):
         assert all(world.find_escape(each) for each in world.list_accepted_reports() if each.is_escaped)
         assert (world.hidden_escapes, world.store.is_escaped) == ([], world.is_escaped), seed
         for _, escapes in list_errors(world):
