@@ -12,6 +12,11 @@ Rows were grouped by name alone.
 
 They are grouped by name and kind. An empty kind continues the previous one of that name.
 
+## Wrong guess
+
+The first fix grouped by any text of the column, and split a paddock whose corners had the kinds `post` and `tree`
+(`test_corner_kind_column_splits_paddock.py`). The column now counts only if it has a known kind.
+
 ## Cost
 
 None.

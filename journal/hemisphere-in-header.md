@@ -13,6 +13,12 @@ Text in parentheses was discarded as a unit.
 A header that names only the western or southern hemisphere gives its sign to unsigned values. A value with its own sign
 or letter keeps that.
 
+## Wrong guess
+
+The first fix was one regular expression, which read the plural of `Latitude (degrees)` as south. That was worse than
+the bug, and an independent tester found it at once (`test_degrees_header_read_as_south.py`). The header is now split
+into whole words.
+
 ## Cost
 
 None.

@@ -6,6 +6,8 @@ import sqlite3
 import pytest
 
 from cuesta.geometry.errors import InputError
+from cuesta.geometry.files.maps.items import MapOptions
+from cuesta.geometry.files.maps.worker import read_map
 from tests.geometry.test_paddock_formats import NORTH, RINGS, SOUTH, read_geometries
 from tests.support.paddock_files import make_kml, make_placemark, make_shapefile, make_zip, read_input
 
@@ -57,8 +59,9 @@ def test_the_write_ahead_log_of_a_geopackage_is_read(tmp_path):
     files = copy_open_geopackage(tmp_path, "PRAGMA journal_mode = WAL")
     files["other.kml"] = make_kml(make_placemark("A", NORTH))
     assert list(read_geometries(make_zip(files), "farm.zip")) == ["A"]
-    with pytest.raises(InputError, match="gpkg-wal"):
-        read_geometries(files["farm.gpkg"], "farm.gpkg")
+    assert "missing_wal" in [
+        each.code for each in read_map(files["farm.gpkg"], MapOptions("farm.gpkg")).notes
+    ]
 
 
 def test_a_geopackage_in_a_transaction_is_refused(tmp_path):

@@ -203,3 +203,18 @@ def test_noisy_track_that_passes_its_start_needs_approval():
     assert paddock.area_ha == pytest.approx(40, rel=0.04)
     assert paddock.simplification.lost_area_ha > 0
     assert paddock.notes[-1].code == "repaired"
+
+
+@pytest.mark.parametrize(
+    ("units", "sign"),
+    [
+        *((each, -1) for each in ["W;S", "°W;°S", "W, decimal;WGS84, S", "grados oeste;degrees South"]),
+        *(
+            (each, 1)
+            for each in ["degrees;decimal degrees", "o;o", "E/W;N/S", "west negative;-S", "D M S;D M S"]
+        ),
+    ],
+)
+def test_only_a_header_that_names_one_hemisphere_gives_a_sign(units, sign):
+    content = "Longitude ({});Latitude ({})\n5;40\n5.01;40\n5;40.01".format(*units.split(";")).encode()
+    assert [5 * sign, 40 * sign] in read_geometries(content, "a.csv")["a"]["coordinates"][0]

@@ -13,7 +13,7 @@ import numpy as np
 from cuesta.geometry.errors import InputError, prefix_errors, quote_value
 from cuesta.geometry.projection import Coordinates, Position, unwrap_longitudes
 
-_WGS84_NAME = re.compile(r"CRS84$|EPSG\b.*\b4326$", re.IGNORECASE)
+WGS84_NAME = re.compile(r"CRS84h?$|^WGS ?84$|EPSG\b.*\b4326$", re.IGNORECASE)
 
 
 def get_ring_name(ring_index: int) -> str:
@@ -33,6 +33,8 @@ def get_crs_name(document: object) -> str | None:
     match document:
         case {"crs": {"properties": {"name": str(name)}} | str(name)}:
             return name
+        case {"crs": {"type": "EPSG", "properties": {"code": int() | float() as code}}}:
+            return f"EPSG:{code}".removesuffix(".0")
         case {"crs": crs} if crs is not None:
             raise InputError("unknown_crs", "the crs member must give an EPSG code in properties.name")
     return None
@@ -50,7 +52,7 @@ def split_geometry(geometry: object, allowed_types: Sequence[str]) -> tuple[str,
         raise InputError(
             "wrong_geometry_type", f"geometry type must be {expected}, not {quote_value(geometry_type)}"
         )
-    if (crs_name := get_crs_name(geometry)) is not None and not _WGS84_NAME.search(crs_name):
+    if (crs_name := get_crs_name(geometry)) is not None and not WGS84_NAME.search(crs_name):
         message = (
             f"the crs member names {quote_value(crs_name)}; convert the geometry to WGS 84, or import it"
         )

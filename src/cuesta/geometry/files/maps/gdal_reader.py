@@ -18,6 +18,7 @@ from cuesta.geometry.files.maps.reprojection import (
     reproject_geometry,
 )
 from cuesta.geometry.files.maps.shapefiles import prepare_shapefile
+from cuesta.geometry.files.notes import create_note
 from cuesta.geometry.files.tables.sheets import decode_text
 
 # SQLite keeps committed changes in -wal, and the means to undo uncommitted ones in -journal.
@@ -29,13 +30,13 @@ FILE_STEM = "upload"
 
 
 def read_geopackage_features(contents_by_suffix: Mapping[str, bytes], reading: Reading) -> Iterator[Feature]:
-    is_in_wal_mode = contents_by_suffix[".gpkg"][SQLITE_VERSION_FIELD] == SQLITE_WAL_VERSIONS
-    # A journal is inactive if it is empty or its header is zeroed.
-    has_active_journal = any(contents_by_suffix.get(".gpkg-journal", b"")[:8])
-    if has_active_journal or (is_in_wal_mode and ".gpkg-wal" not in contents_by_suffix):
-        cause = "has an unfinished change" if has_active_journal else "may have changes in a .gpkg-wal file"
-        message = f"the GeoPackage {cause}, as if it was copied while open; close it first, or export a copy"
+    if any(contents_by_suffix.get(".gpkg-journal", b"")[:8]):  # An inactive journal is empty or zeroed.
+        message = "the GeoPackage was copied with an unfinished change; close it first, or export a copy"
         raise InputError("malformed_file", message, reason="open_geopackage")
+    is_in_wal_mode = contents_by_suffix[".gpkg"][SQLITE_VERSION_FIELD] == SQLITE_WAL_VERSIONS
+    if is_in_wal_mode and ".gpkg-wal" not in contents_by_suffix:
+        message = "if the GeoPackage was copied while open, it lacks the changes in its .gpkg-wal file"
+        reading.notes.append(create_note("missing_wal", message))
     return _read_dataset(contents_by_suffix, ".gpkg", None, reading)
 
 

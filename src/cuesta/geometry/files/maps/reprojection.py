@@ -9,6 +9,7 @@ import re
 from pyproj import CRS, Transformer
 from pyproj.exceptions import ProjError
 
+from cuesta.geometry.coordinates import WGS84_NAME
 from cuesta.geometry.errors import InputError, quote_value
 from cuesta.geometry.files.maps.features import Reading
 from cuesta.geometry.files.notes import create_note
@@ -22,7 +23,7 @@ _FILE_REFERENCE = re.compile(r"EXTENSION|PARAMETERFILE|REMARK|=", re.IGNORECASE)
 
 def create_named_transformer(crs_name: str) -> Transformer:
     """Return the transformer for a name such as 'urn:ogc:def:crs:EPSG::2193'."""
-    if crs_name.endswith("CRS84"):
+    if WGS84_NAME.search(crs_name):
         return _create_transformer(WGS84_EPSG_CODE)
     if match := _EPSG_NAME.search(crs_name):
         return _create_transformer(int(match[1]))

@@ -9,7 +9,6 @@ import shapely
 from shapely.errors import ShapelyError
 from shapely.geometry import mapping
 
-from cuesta.domain.names import fold_name
 from cuesta.geometry.coordinates import parse_position
 from cuesta.geometry.errors import InputError, prefix_errors, quote_value
 from cuesta.geometry.files.maps.features import KIND_COLUMN, NAME_COLUMNS, Feature, Reading, parse_kind
@@ -30,10 +29,10 @@ LAYOUT = TableLayout(
     required_field_sets=[{"longitude", "latitude"}, {"wkt"}],
 )
 HEMISPHERES_BY_AXIS = {"longitude": ("E", "W"), "latitude": ("N", "S")}
-_NEGATIVE_HEADERS = {
-    axis: re.compile(rf"\((?:°|deg\w*|grados|decimal\w*|dd|[ ,.])*(?:{names})[ °]*\)")
-    for axis, names in [("longitude", "w|west|o|oeste"), ("latitude", "s|south|sur")]
-}
+# A lower-case "o" is a typed degree sign, so single letters count only as capitals.
+_NEGATIVE_WORDS = {"longitude": {"W", "w", "O", "west", "oeste"}, "latitude": {"S", "south", "sur"}}
+# With one of these, as in "(E/W)" or "(west negative)", a header explains the signs instead of giving one.
+_SIGN_WORDS = {"E", "N", "east", "este", "north", "norte", "negative", "negativo", "negativa", "minus", "-"}
 
 # An angle is below 1,000, so a comma in it can only be a decimal separator. O is west in Spanish.
 _ANGLE_SPELLINGS = str.maketrans(",\N{MINUS SIGN}O", ".-W")
@@ -73,6 +72,7 @@ def _group_corner_rows(rows: Sequence[Row]) -> list[list[Row]]:
     names = [" ".join(normalize("NFKC", row.values.get("name", "")).casefold().split()) for row in rows]
     has_repeated_names = any(name and count > 1 for name, count in Counter(names).items())
     groups: dict[tuple[str, str], list[Row]] = {}
+    declares_kinds = any(parse_kind(row.values.get("kind")) for row in rows)
     kinds_by_name: dict[str, str] = {}
     group_name = ""
     for row, name in zip(rows, names, strict=True):
@@ -80,7 +80,7 @@ def _group_corner_rows(rows: Sequence[Row]) -> list[list[Row]]:
             message = f"{row.location}: the paddock name is missing"
             raise InputError("malformed_file", message, reason="missing_name", line_number=row.line_number)
         group_name = name or group_name
-        if kind := row.values.get("kind"):
+        if declares_kinds and (kind := row.values["kind"]):
             kinds_by_name[group_name] = parse_kind(kind) or kind
         groups.setdefault((group_name, kinds_by_name.get(group_name, "paddock")), []).append(row)
     return list(groups.values())
@@ -116,8 +116,10 @@ def _parse_corner(row: Row) -> Position:
 
 def _get_header_sign(row: Row, axis: str) -> str:
     """Return the sign that a header such as "Longitude (°W)" gives to unsigned values."""
-    name = fold_name(row.header[row.column_indices[axis]].replace("º", "°"))
-    return "-" if _NEGATIVE_HEADERS[axis].search(name) else ""
+    unit = row.header[row.column_indices[axis]].partition("(")[2]
+    words = {word.lower() if word[1:] else word for word in re.findall("[A-Za-z]+|-", unit)}
+    is_sexagesimal = "M" in words  # In "(D M S)", S means seconds.
+    return "-" if words & _NEGATIVE_WORDS[axis] and not (words & _SIGN_WORDS or is_sexagesimal) else ""
 
 
 def _parse_angle(text: str, axis: str, default_sign: str) -> float:

@@ -54,7 +54,7 @@ async def import_paddocks(
         result = await compute_in_transaction(connection, _build_result, file, saved)
         approval.check_digest(options, result.digest)
         if options.expected_changes is None:
-            _check_approval(file.items, options)
+            _check_approval(file, options)
         result = _add_warnings(
             result, await save_features(context, connection, ranch_id, _list_records(file))
         )
@@ -143,7 +143,11 @@ def _assign_ids(items: Sequence[MapItem], used_ids: set[str]) -> None:
             used_ids.add(item.id)
 
 
-def _check_approval(items: Sequence[MapItem], options: MapImportOptions) -> None:
+def _check_approval(file: MapFile, options: MapImportOptions) -> None:
+    items = file.items
+    for note in file.notes:
+        if note.code == "missing_wal":
+            raise approval.create_approval_error(409, "approval_required", note.message)
     for item in items:
         if item.status == "unusable":
             raise approval.create_unusable_error(item.source, item.notes[0])

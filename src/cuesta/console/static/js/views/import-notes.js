@@ -21,6 +21,8 @@ const NOTES = {
   ignored_sheet: (parameters) =>
     translate("{name} was not read: it is hidden or has no known header.", parameters),
   ignored_overlay: (parameters) => translate("The image or link “{name}” was not read.", parameters),
+  missing_wal: () =>
+    translate("If the GeoPackage was open when it was copied, its latest changes are missing."),
   datum_accuracy: (parameters) =>
     parameters.accuracy_m === null
       ? translate("The conversion from {name} can be metres off.", parameters)
