@@ -14,6 +14,11 @@ Only the whole id and its first word were compared with names.
 The longest name at the start of the id counts, also if that person has left. A migration makes the destinations that
 went to a shorter name unassigned.
 
+## Wrong guess
+
+The migration first also unassigned destinations whose person someone had chosen
+(`test_upgrade_withholds_assigned_destination.py`). The access log tells these apart.
+
 ## Cost
 
 None.

@@ -16,6 +16,11 @@ A URL is refused if Apprise warns while it reads it, if a recipient parameter is
 among the recipients. A migration makes the nodes read each saved URL again. One with such a defect gets an extra
 recipient that fails with the cause, while its other recipients are served as before.
 
+## Wrong guess
+
+The first fix also refused deprecated options, which work, and a comma in a quoted name
+(`test_working_apprise_option_refused.py`).
+
 ## Cost
 
 A URL with an invalid option that Apprise would ignore is refused too.

@@ -11,12 +11,17 @@ Apprise follows redirects by default, and `Apprise.notify` reports success for a
 
 ## Fix
 
-Redirects are off whatever the URL says, as for signed webhooks, and the service's own `notify` is called, which knows
-no `optional`.
+A message follows only a 307 or 308, which keep its body, and the service's own `notify` is called, which knows no
+`optional`.
+
+## Wrong guess
+
+Turning all redirects off stopped the alerts of services behind a 308, which had worked
+(`test_preserving_redirect_stops_alerts.py`).
 
 ## Cost
 
-A service behind a 307 or 308 now fails visibly, and needs its final URL.
+The session class of `requests` is replaced in the process, because Apprise offers only all redirects or none.
 
 ## Tests
 

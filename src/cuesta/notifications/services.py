@@ -6,7 +6,10 @@ Apprise is imported on first use, because its plugins take 0.6 s and 40 MB to lo
 import hashlib
 import logging
 from functools import partial
+from http import HTTPStatus
 from typing import TYPE_CHECKING, NamedTuple
+
+import requests
 
 from cuesta.notifications.errors import DeliveryError, InvalidDestinationError
 from cuesta.notifications.model import Notification
@@ -28,6 +31,18 @@ _DROPPED_RECIPIENT_KEY = "dropped"
 # Apprise's log entries can quote parts of a URL.
 logging.getLogger("apprise").propagate = False
 logging.getLogger("apprise").setLevel(logging.WARNING)
+
+
+class _MessagePreservingSession(requests.Session):
+    """Follows no redirect that would turn a message into a GET without a body."""
+
+    def get_redirect_target(self, resp: requests.Response) -> str | None:
+        keeps_body = resp.status_code in (HTTPStatus.TEMPORARY_REDIRECT, HTTPStatus.PERMANENT_REDIRECT)
+        return super().get_redirect_target(resp) if keeps_body or resp.request.method == "GET" else None
+
+
+# Apprise calls `requests.post`, which creates its session by this name and has no such option.
+vars(requests.sessions)["Session"] = _MessagePreservingSession
 
 
 class _Target(NamedTuple):
@@ -122,8 +137,7 @@ def _create_service(url: str) -> "NotifyBase":
     if (service := Apprise.instantiate(url)) is None:
         raise DeliveryError("the installed version of Apprise does not accept the destination's URL")
     attributes = vars(service)
-    # A redirect turns a POST into a GET without the message. The outbox does the retries.
-    attributes.update(redirects=False, retry=0)
+    attributes["retry"] = 0  # The outbox does the retries.
     if attributes.get("batch") is True:
         attributes["batch"] = False
     if _is_email(service):  # Otherwise a copy would go out with the message of each other recipient.

@@ -9,7 +9,8 @@ from contextlib import contextmanager
 from urllib.parse import unquote
 
 _RECIPIENT_PARAMETERS = ("to", "cc", "bcc")
-_ADDRESS = re.compile(r"[^\s<>:\"]*@[^\s<>\"]*")
+_ADDRESS = re.compile(r"[^\s<>:\"[]*@[^\s<>\"\]]*")
+_QUOTED_NAME = re.compile('"[^"@]*"(?= *<)')
 
 
 @contextmanager
@@ -19,7 +20,8 @@ def capture_apprise_warnings() -> Iterator[list[logging.LogRecord]]:
     thread_id = threading.get_ident()
 
     def collect_record(record: logging.LogRecord) -> bool:
-        if record.levelno >= logging.WARNING and threading.get_ident() == thread_id:
+        # A deprecated option, which still works, is logged at a higher level.
+        if record.levelno == logging.WARNING and threading.get_ident() == thread_id:
             records.append(record)
         return True
 
@@ -46,7 +48,7 @@ def describe_dropped_recipient(
         if count > 1:
             return f"`{name}=` occurs {count} times; give one list, separated by commas"
     for name, value in parameters:
-        entries = [entry.strip() for entry in re.split("[,;]", value) if entry.strip()]
+        entries = [entry.strip() for entry in re.split("[,;]", _QUOTED_NAME.sub("", value)) if entry.strip()]
         if mailboxes is None:
             if name == "to" and len(set(entries)) > recipient_count:
                 return f"only {recipient_count} of the {len(entries)} entries of `to=` can be used"

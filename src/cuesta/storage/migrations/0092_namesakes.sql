@@ -14,9 +14,14 @@ CREATE OR REPLACE FUNCTION find_namesake(ranch_id text, destination_id text) RET
     HAVING count(DISTINCT person_id) = 1
 $$;
 
--- Release 0.3.0 gave `ana-ruiz` to Ana. Such a destination is unassigned until an owner says whose it is.
+-- Release 0.3.0 gave `ana-ruiz` to Ana. Unless someone chose that person, the destination becomes unassigned.
 UPDATE destinations d SET person_id = NULL, unassigned_since = 'epoch'
-WHERE EXISTS (
+WHERE NOT EXISTS (
+        SELECT FROM access_log l
+        WHERE (l.ranch_id, l.subject) = (d.ranch_id, d.destination_id) AND action LIKE 'destination%'
+            AND details ->> 'person_id' = d.person_id::text
+    )
+    AND EXISTS (
         SELECT FROM tokens t
         WHERE (t.ranch_id, t.person_id) = (d.ranch_id, d.person_id) AND is_named_after(destination_id, name)
     )
