@@ -12,14 +12,19 @@ digest.
 
 ## Fix
 
-The digest has a second part, over each warning's code, severity, herd and hazard names, and a command at a terminal
+The digest has a further part for each code and severity, over its herds and hazards, and a command at a terminal
 always sends it. Whole warnings were rejected: their counts and positions change with every report, so a large herd's
 review would never stay valid. The parts are separate so that a change of risks does not blame the author of the herd's
 latest change.
 
+## Wrong guess
+
+With one digest over all risks, the model-based test (seed 20000068) had a save refused because `animals_outside` had
+disappeared since the dry run. A save now needs only that each of its parts was reviewed.
+
 ## Cost
 
-A review must also be repeated when a risk has disappeared.
+A digest is longer. A review must also be repeated when one of several hazards of a warning has disappeared.
 
 ## Tests
 

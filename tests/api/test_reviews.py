@@ -31,6 +31,14 @@ async def test_a_review_stays_valid_while_the_animals_of_a_warning_move(ranch):
     assert "animals_outside" in [each["code"] for each in reply.json["warnings"]]
 
 
+async def test_a_review_stays_valid_when_a_risk_disappears(ranch):
+    await ranch.report_contact(ranch.dev_euis[0], (-300, 100), age_s=10)
+    path = await review_edit(ranch)
+    await ranch.report_contact(ranch.dev_euis[0])
+    assert await review_edit(ranch) != path
+    assert (await ranch.send_request("POST", path, EDIT)).status == 201
+
+
 @pytest.mark.parametrize("kind", ["collars", "paddocks"])
 async def test_a_repeated_import_returns_its_first_result(ranch, kind):
     path, content = {

@@ -1,6 +1,7 @@
-"""Saves only what was reviewed: `expected_changes` is a digest of the changes and one of their risks."""
+"""Saves only what was reviewed: `expected_changes` is a digest of the changes and of each kind of risk."""
 
 import hashlib
+from collections import defaultdict
 from collections.abc import Sequence
 
 import msgspec
@@ -10,6 +11,8 @@ from cuesta.risk.warnings import RiskWarning
 from cuesta.storage.errors import ConflictError
 from cuesta.storage.plans.change_records import build_conflict
 from cuesta.storage.ranches.transactions import LockedRanch
+
+RISK_SEPARATOR = "."
 
 
 async def check_reviewed_changes(
@@ -23,14 +26,27 @@ async def check_reviewed_changes(
 def add_reviewed_risks(
     change_set: ChangeSet, warnings: Sequence[RiskWarning], expected_digest: str | None
 ) -> ChangeSet:
-    """Complete the digest. It omits the counts and positions of warnings, which every report can change."""
-    risks = {
-        (warning.code, warning.severity, warning.herd_id or "", hazard_name)
-        for warning in warnings
-        if warning.severity != "note"
-        for hazard_name in warning.parameters.get("names", [""])
-    }
-    digest = change_set.digest + hashlib.sha256(msgspec.json.encode(sorted(risks))).hexdigest()[:16]
-    if expected_digest not in (None, digest):
-        raise ConflictError("the warnings are no longer those of expected_changes", "plan_changed")
+    digest = change_set.digest + compute_risk_digests(warnings)
+    if not is_reviewed(digest, expected_digest):
+        raise ConflictError("there are warnings that expected_changes does not cover", "plan_changed")
     return msgspec.structs.replace(change_set, digest=digest)
+
+
+def compute_risk_digests(warnings: Sequence[RiskWarning]) -> str:
+    """Return a digest for each kind of warning. It omits the counts and positions that reports change."""
+    subjects = defaultdict(set)
+    for warning in warnings:
+        if warning.severity != "note":
+            for hazard_name in warning.parameters.get("names", [""]):
+                subjects[warning.code, warning.severity].add((warning.herd_id or "", hazard_name))
+    return "".join(
+        RISK_SEPARATOR + hashlib.sha256(msgspec.json.encode([kind, sorted(each)])).hexdigest()[:8]
+        for kind, each in sorted(subjects.items())
+    )
+
+
+def is_reviewed(digest: str, expected_digest: str | None) -> bool:
+    """A risk that has disappeared since the review needs no further one."""
+    return expected_digest is None or set(digest.split(RISK_SEPARATOR)) <= set(
+        expected_digest.split(RISK_SEPARATOR)
+    )

@@ -10,6 +10,7 @@ from cuesta.schema.imports import ImportOptions, ImportPreview, parse_numbers
 from cuesta.server.api.problems import ProblemError
 from cuesta.storage.connection.database import Connection
 from cuesta.storage.connection.threads import compute_in_transaction
+from cuesta.storage.plans.reviews import is_reviewed
 from cuesta.storage.ranches.attempts import Attempt
 from cuesta.storage.ranches.import_results import fetch_import_result, record_import_result
 
@@ -25,7 +26,7 @@ def compute_digest(*values: object) -> str:
 
 
 def check_digest(options: ImportOptions, digest: str) -> None:
-    if options.expected_changes not in (None, digest):
+    if not is_reviewed(digest, options.expected_changes):
         detail = "the file, the options or the ranch changed since the preview; preview the import again"
         raise ProblemError(409, "import_changed", detail)
 

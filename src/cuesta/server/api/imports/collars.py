@@ -50,6 +50,7 @@ from cuesta.storage.collars.registration import TIMEOUT_PER_COLLAR_S
 from cuesta.storage.connection.database import TIMEOUT_S, Connection
 from cuesta.storage.connection.threads import compute_in_transaction
 from cuesta.storage.plans.change_records import ChangeSummary
+from cuesta.storage.plans.reviews import RISK_SEPARATOR, compute_risk_digests
 from cuesta.storage.ranches.attempts import Attempt, claim_request
 from cuesta.storage.ranches.ranch_records import RanchNotFoundError, insert_ranch
 from cuesta.storage.ranches.transactions import lock_ranch, roll_back_if
@@ -201,15 +202,18 @@ async def _match_file(
 
 
 def _build_result(file: CollarFile, summaries: Sequence[ChangeSummary | None]) -> CollarImportResult:
-    change_digests = [summary and summary.change_set.digest for summary in summaries]
+    change_digests = [
+        summary and summary.change_set.digest.partition(RISK_SEPARATOR)[0] for summary in summaries
+    ]
+    warnings = sort_warnings(each for summary in summaries if summary for each in summary.warnings)
     values = {
         "rows": file.rows,
         "collar_count": sum(not row.is_left_out for row in file.rows),
         "created_count": sum(row.status == "new" for row in file.rows),
-        "warnings": sort_warnings(each for summary in summaries if summary for each in summary.warnings),
+        "warnings": warnings,
         "columns": file.columns,
         "file_notes": file.notes,
-        "digest": approval.compute_digest(file, change_digests),
+        "digest": approval.compute_digest(file, change_digests) + compute_risk_digests(warnings),
     }
     return CollarImportResult.model_validate(values)
 
