@@ -103,7 +103,16 @@ async def _revoke_replaced_tokens(connection: Connection, old_hash: bytes, new_h
     """End the device's old secret in the invited ranches, unless it can also be in use elsewhere.
 
     The new token becomes the creator of what the old one created, so that revoking the device covers that.
+    It also inherits the revocations that the old one has requested.
     """
+    await connection.execute(
+        """UPDATE tokens SET revocation_requested_by = revocation_requested_by
+            || ARRAY(SELECT token_id FROM tokens WHERE token_hash = $2)
+        WHERE revocation_requested_by
+            && ARRAY(SELECT token_id FROM tokens own WHERE token_hash = $1 AND grants_access(own))""",
+        old_hash,
+        new_hash,
+    )
     await connection.execute(
         """UPDATE tokens child SET created_by = successor.token_id
         FROM tokens replaced JOIN tokens successor USING (person_id)
