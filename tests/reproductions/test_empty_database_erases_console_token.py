@@ -20,7 +20,7 @@ from tests.reproductions.support.console import click_button, open_console
 from tests.reproductions.support.http_proxy import Proxy
 from tests.reproductions.support.people import create_invitation
 from tests.reproductions.support.ranches import Ranch
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -50,7 +50,6 @@ def find_violations(cluster):
             )
 
 
-@mark_open_bug()
 def test_empty_database_erases_console_token():
     with start_cluster() as cluster:
         assert_no_violations(find_violations(cluster))

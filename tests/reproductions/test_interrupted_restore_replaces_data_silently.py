@@ -17,7 +17,7 @@ from tests.reproductions.support.clusters import EXECUTABLE, start_cluster
 from tests.reproductions.support.commands import get_database_variables, write_backup
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -41,7 +41,6 @@ def find_violations(cluster):
         yield f"exit status {process.returncode} and output {output!r}, but the database was replaced"
 
 
-@mark_open_bug()
 def test_interrupted_restore_replaces_data_silently():
     with start_cluster() as cluster:
         assert_no_violations(find_violations(cluster))

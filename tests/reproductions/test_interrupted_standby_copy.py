@@ -33,10 +33,8 @@ def count_standbys(cluster):
     return float(match[1]) if match else None
 
 
-def find_violations(cluster):
-    cluster.start_cluster()
-    ranch = Ranch(cluster)
-    ranch.save_edit(build_paddock(0))
+def interrupt_copy(cluster):
+    """Return the standby's name, or None if its copy finished before SIGKILL."""
     assert wait_until(lambda: count_standbys(cluster) == 2, 60)
     name = next(
         path.parent.parent.name for path in cluster.data_directory.glob("database-*/data/standby.signal")
@@ -51,10 +49,16 @@ def find_violations(cluster):
         assert wait_until(lambda: (data_directory / "postmaster.pid").exists(), 60), "the copy did not finish"
     signal_processes(cluster.list_service_pids(name), signal.SIGKILL)
     time.sleep(0.3)
-    assert IS_CONTROL or not (label_paths[0].parent / "global" / "pg_control").exists(), (
-        "the copy finished before SIGKILL"
-    )
+    is_copied = any(data_directory.parent.glob("*/global/pg_control"))
     time.sleep(10)  # The metric is measured every 5 s.
+    return name if IS_CONTROL or not is_copied else None
+
+
+def find_violations(cluster):
+    cluster.start_cluster()
+    Ranch(cluster).save_edit(build_paddock(0))
+    name = next(filter(None, (interrupt_copy(cluster) for _ in range(5))), None)
+    assert name, "every copy finished before SIGKILL"
     if not wait_until(lambda: count_standbys(cluster) == 2, 90, 1):
         yield (
             f"100 s after its restart, cuesta_store_streaming_standbys={count_standbys(cluster)}; "

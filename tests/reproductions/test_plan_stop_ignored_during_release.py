@@ -13,7 +13,7 @@ import time
 from tests.reproductions.support.commands import run_command
 from tests.reproductions.support.ranch_actions import create_fenced_ranch
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -38,6 +38,5 @@ def find_violations(cluster):
             yield f"`plan {command}` printed {output!r}, but the collar made the move"
 
 
-@mark_open_bug()
 def test_plan_stop_ignored_during_release(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

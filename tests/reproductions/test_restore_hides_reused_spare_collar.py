@@ -14,7 +14,7 @@ from tests.reproductions.support.clusters import start_cluster
 from tests.reproductions.support.commands import restore_backup, run_operator_command, write_backup
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -40,7 +40,6 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_restore_hides_reused_spare_collar():
     with start_cluster() as cluster:
         assert_no_violations(find_violations(cluster))

@@ -14,7 +14,7 @@ from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import select_fields
 from tests.reproductions.support.shapes import build_paddock, get_center
 from tests.reproductions.support.times import format_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -38,6 +38,5 @@ def find_violations(cluster):
         yield f"the collar has reported no fence four times; herd={herd} events={ranch.list_event_types()}"
 
 
-@mark_open_bug()
 def test_slow_server_clock_hides_storage_loss(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

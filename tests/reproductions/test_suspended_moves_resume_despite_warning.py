@@ -14,7 +14,7 @@ from tests.reproductions.support.ranch_actions import create_fenced_ranch
 from tests.reproductions.support.responses import list_warning_codes
 from tests.reproductions.support.shapes import build_paddock
 from tests.reproductions.support.times import format_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -36,6 +36,5 @@ def find_violations(cluster):
         yield "the collar made a move of which drops_suspended_moves said that it would not resume"
 
 
-@mark_open_bug()
 def test_suspended_moves_resume_despite_warning(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -9,13 +9,12 @@ from tests.reproductions.support.violations import IS_CONTROL
 
 
 def list_process_tree(root_pid):
-    parent_pids = {}
-    for path in Path("/proc").glob("[0-9]*/stat"):
-        with contextlib.suppress(OSError):
-            parent_pids[int(path.parent.name)] = int(path.read_text().rpartition(")")[2].split()[1])
     pids = [root_pid]
-    for parent_pid in pids:
-        pids += [pid for pid, each in parent_pids.items() if each == parent_pid]
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            for path in Path(f"/proc/{pid}/task").glob("*/children"):
+                with contextlib.suppress(OSError):
+                    pids += map(int, path.read_text().split())
     return pids
 
 
