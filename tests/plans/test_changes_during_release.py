@@ -148,3 +148,32 @@ async def test_progress_of_a_release_covers_all_herds_after_a_cancellation(farme
     await farmer.deliver(silent=[collars[silent_index]])
     edit = (await farmer.get("/release"))["edit"]
     assert (edit["id"], edit["progress"]["confirmed"], edit["progress"]["pending"]) == (release["id"], 2, 1)
+
+
+@pytest.mark.parametrize("is_penned", [False, True])
+async def test_retirement_sends_no_release_to_a_collar_that_was_fenced_again(farmer, collars, is_penned):
+    await farmer.post("/herds", {"id": "spares"})
+    await farmer.post("/release")
+    await farmer.move("A", collars[:1] if is_penned else HERD_ID)
+    result = await farmer.send("DELETE", f"/collars/{collars[0]}")
+    assert "releases_retired_collars" not in list_codes(result)
+    await farmer.deliver()
+    assert farmer.devices[collars[0]].active.fence.rings
+
+
+async def test_retirement_warns_of_the_release_that_it_keeps(farmer, collars):
+    await farmer.post("/release")
+    result = await farmer.send("DELETE", f"/collars/{collars[0]}")
+    assert find_warning(result, "releases_retired_collars")["dev_euis"] == collars[:1]
+
+
+async def test_pen_that_ended_during_a_release_stays_ended_after_a_change_of_herd(farmer, collars):
+    await farmer.post("/herds", {"id": "spares"})
+    await farmer.move("B", day=1)
+    await farmer.move("Pen", collars[:1], scheduled_moves="keep")
+    await farmer.post("/release")
+    farmer.set_day(2)
+    await farmer.send("PATCH", f"/collars/{collars[0]}", {"herd_id": "spares"}, refusal="fence_removal")
+    await farmer.post("/herds", {"id": "cows", "dev_euis": collars[:1]})
+    await farmer.post("/release/undo")
+    assert await farmer.deliver() == ["B"] * 3

@@ -4,10 +4,25 @@ from dataclasses import replace
 
 import pytest
 
+from cuesta.protocol.report import HandoverState
 from cuesta.schema.ranches import RanchRequest
 from tests.support.api import HERD_ID, allocate_dev_euis
 from tests.support.plans import Farmer, list_names
 from tests.support.risks import PLAN_PATH, deliver_plan, save_plan
+
+
+async def save_transit_move(farmer, day, **fields):
+    start = farmer.get_time(day - 0.1).isoformat()
+    saved = await farmer.move("C", day=day, path="/transit-moves", transit_start_at=start, **fields)
+    return saved["transit"], saved["destination"]
+
+
+async def retime_moves(farmer, edits, days):
+    moves = [
+        {"id": edit["id"], "activate_at": farmer.get_time(day).isoformat()}
+        for edit, day in zip(edits, days, strict=True)
+    ]
+    return await farmer.send("PUT", PLAN_PATH, {"moves": moves})
 
 
 async def test_a_collar_whose_move_was_cancelled_returns_with_its_herd(farmer, collars):
@@ -150,13 +165,7 @@ async def test_cancellation_keeps_the_options_of_an_undelivered_due_edit(farmer,
 
 @pytest.mark.parametrize("days", [(0.8, 1), (0.9, 1.1), (1.9, 2)])
 async def test_cancelling_a_retimed_transit_fence_drops_its_destination(farmer, days):
-    start = farmer.get_time(0.9).isoformat()
-    saved = await farmer.move("C", day=1, path="/transit-moves", transit_start_at=start)
-    moves = [
-        {"id": saved[part]["id"], "activate_at": farmer.get_time(day).isoformat()}
-        for part, day in zip(("transit", "destination"), days, strict=True)
-    ]
-    transit, _ = (await farmer.send("PUT", PLAN_PATH, {"moves": moves}))["moves"]
+    transit, _ = (await retime_moves(farmer, await save_transit_move(farmer, 1), days))["moves"]
     await farmer.cancel(transit)
     assert await farmer.get_herd_plan() == ["A"]
 
@@ -187,3 +196,63 @@ async def test_undo_of_a_herd_does_not_redo_an_undone_move_of_a_plan(farmer):
     await farmer.undo(edit)
     await farmer.post("/herds/heifers/undo")
     assert await farmer.get_herd_plan() == ["A"]
+
+
+@pytest.mark.parametrize(("cancelled_index", "expected_indexes"), [(0, [2]), (1, [2]), (2, [0, 1])])
+async def test_transit_fence_is_not_paired_with_a_former_destination(
+    farmer, cancelled_index, expected_indexes
+):
+    await retime_moves(farmer, await save_transit_move(farmer, 7), (7.9, 8))
+    await save_transit_move(farmer, 1, scheduled_moves="keep")
+    moves = (await farmer.get(PLAN_PATH))["moves"]
+    await farmer.cancel(moves[cancelled_index])
+    remaining_ids = [move["id"] for move in (await farmer.get(PLAN_PATH))["moves"]]
+    assert remaining_ids == [moves[index]["id"] for index in expected_indexes]
+
+
+@pytest.mark.parametrize("days", [(1.8, 2), (1.9, 2.1)])
+async def test_transit_move_stays_paired_after_the_undo_of_a_retiming(farmer, days):
+    transit, destination = await save_transit_move(farmer, 1)
+    moves = (await retime_moves(farmer, (destination, transit), (2, 1.9)))["moves"]
+    await retime_moves(farmer, moves, days)
+    await farmer.post("/herds/heifers/undo")
+    await farmer.cancel(moves[0])
+    assert await farmer.get_herd_plan() == ["A"]
+
+
+async def test_plan_removes_a_retimed_transit_fence_without_its_destination(farmer):
+    transit, _ = await save_transit_move(farmer, 1)
+    plan = await retime_moves(farmer, [transit], [1.9])
+    assert plan["moves"] == []
+    assert [move["kind"] for move in plan["changes"]["dropped_moves"]] == ["transit", "fence"]
+
+
+@pytest.mark.usefixtures("prepare_ranch")
+async def test_rejoin_keeps_the_handover_of_an_undelivered_urgent_undo(farmer, collars):
+    await farmer.move("Pen", collars[:1], day=1)
+    edit = await farmer.move("AB", urgent=True, handover=True)
+    await deliver_plan(farmer, handover=HandoverState.OPEN)
+    await farmer.undo(edit)
+    rejoin = await farmer.post("/rejoin", {"dev_euis": collars[:1]})
+    assert (rejoin["urgent"], rejoin["previous_geometry"]) == (True, edit["geometry"])
+
+
+@pytest.mark.usefixtures("prepare_ranch")
+@pytest.mark.parametrize("operation", ["rejoin", "cancellation"])
+async def test_penned_collar_keeps_its_handover_while_another_lacks_an_urgent_fence(
+    farmer, collars, operation
+):
+    await farmer.move("A", collars[:1])
+    await deliver_plan(farmer)
+    await farmer.move("AB", urgent=True)
+    await farmer.move("Pen", collars[1:2], day=1)
+    await farmer.post("/rejoin", {"dev_euis": collars[:2] if operation == "rejoin" else collars[:1]})
+    if operation == "cancellation":
+        await farmer.cancel(await farmer.move("C", day=2))
+    query = """
+        SELECT dev_eui FROM collars JOIN versions USING (ranch_id)
+        WHERE ranch_id = $1 AND version = desired_version AND previous_fence IS NOT NULL
+    """
+    assert {row["dev_eui"] for row in await farmer.ranch.database.fetch(query, farmer.ranch.id)} == {
+        collars[0]
+    }

@@ -27,6 +27,7 @@ from cuesta.domain.transits import (
     drop_stale_transits,
     get_transit_origin,
     link_transits,
+    mark_transits,
 )
 
 ScheduledMovePolicy = Literal["cancel", "keep"]
@@ -114,7 +115,7 @@ def replace_plan(
         pending.get(_build_match_key(move, draft), move)
         for move, draft in zip(drafted_moves, drafts, strict=True)
     )
-    moves = link_transits(get_due_move(herd.moves, state.now), former_moves, moves)
+    moves = mark_transits(get_due_move(herd.moves, state.now), former_moves, moves)
     state = set_moves(state, herd, [*list_due_moves(herd.moves, state.now), *moves])
     used_moves = {move.edit_id: move for move in state.herds[herd.key].moves}
     new_edits = (
@@ -122,7 +123,13 @@ def replace_plan(
         for edit in state.new_edits
         if edit.edit_id in used_moves
     )
-    return _renumber_new_moves(replace(state, new_edits=tuple(new_edits)), herd.key)
+    state = replace(state, new_edits=tuple(new_edits))
+    # Discarded drafts leave gaps in the keys, which no version accounts for.
+    keys = {edit.edit_id: key for key, edit in enumerate(state.new_edits, state.last_version + 1)}
+    moves = tuple(
+        structs.replace(move, key=keys.get(move.edit_id, move.key)) for move in state.herds[herd.key].moves
+    )
+    return state.put_herds([replace(herd, moves=link_transits(former_moves, moves, set(keys.values())))])
 
 
 def release_ranch(state: PlanState) -> PlanState:
@@ -161,14 +168,6 @@ def _create_moves(
         )
         edits.append(NewEdit(edit_id, draft, starts_at, herd_key))
     return replace(state, new_edits=tuple(edits)), moves
-
-
-def _renumber_new_moves(state: PlanState, herd_key: str) -> PlanState:
-    """Close the gaps that discarded drafts left in the keys, which no version accounts for."""
-    keys = {edit.edit_id: key for key, edit in enumerate(state.new_edits, state.last_version + 1)}
-    herd = state.herds[herd_key]
-    moves = tuple(structs.replace(move, key=keys.get(move.edit_id, move.key)) for move in herd.moves)
-    return state.put_herds([replace(herd, moves=moves)])
 
 
 def _insert_move(timeline: Timeline, move: Move, policy: ScheduledMovePolicy | None) -> Timeline:

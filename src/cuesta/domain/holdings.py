@@ -138,11 +138,11 @@ class Holdings:
 def is_handover_requested(handover: bool | None, urgent: bool, kind: str) -> bool:
     """The arguments are the fields of an edit, in which a `handover` of None selects the default.
 
-    An undo or a cancellation inherits the urgency of what it reverts. That only speeds up its delivery.
+    An undo, a cancellation or a rejoin inherits another edit's urgency. That only speeds up its delivery.
     """
     if handover is not None:
         return handover
-    return not urgent or kind in ("undo", "cancellation")
+    return not urgent or kind in ("undo", "cancellation", "rejoin")
 
 
 def is_corrected(replaced: Fence, fence: Fence) -> bool:

@@ -11,7 +11,7 @@ from cuesta.domain.errors import ConflictError, InvalidInputError
 from cuesta.domain.patches import Patch
 from cuesta.domain.schedules import build_unknown_schedule
 from cuesta.domain.state import NO_HERD, Cohort, EditCopy, Herd, PlanState
-from cuesta.domain.timelines import Move, Timeline, list_live_moves
+from cuesta.domain.timelines import Move, Timeline, fix_past_end, list_live_moves
 from cuesta.plurals import format_count
 
 
@@ -83,14 +83,26 @@ def list_regrouped_collars(before: PlanState, after: PlanState) -> frozenset[str
     return frozenset[str]().union(*(cohort.dev_euis for cohort in cohorts))
 
 
-def regroup_patch(patch: Patch, dev_euis: frozenset[str], now: float) -> Patch:
-    """Apply the change of herd of `dev_euis` to the individual moves that an undo of `patch` restores."""
+def regroup_patch(patch: Patch, former: PlanState, dev_euis: frozenset[str]) -> Patch:
+    """Apply the change of herd of `dev_euis` to the individual moves that an undo of `patch` restores.
+
+    A move that has already ended by its herd's timeline in `former` stays ended.
+    """
     collars = []
     for members, part in patch.collars:
-        moves = tuple(_follow_new_herd(move, now) for move in part.removed_moves)
-        moved = members & dev_euis if moves != part.removed_moves else frozenset()
-        collars += [(members - moved, part), (moved, structs.replace(part, removed_moves=moves))]
-    return Patch(patch.herds, [each for each in collars if each[0]])
+        unchanged = members
+        for cohort in former.partition_cohorts(members & dev_euis)[0]:
+            herd_moves = former.get_herd_of(cohort).moves
+            moves = tuple(
+                _follow_new_herd(fix_past_end(move, herd_moves, former.now), former.now)
+                for move in part.removed_moves
+            )
+            if moves != part.removed_moves:
+                unchanged -= cohort.dev_euis
+                collars.append((cohort.dev_euis, structs.replace(part, removed_moves=moves)))
+        if unchanged:
+            collars.append((unchanged, part))
+    return Patch(patch.herds, collars)
 
 
 def join_herds(state: PlanState, herd_ids: Mapping[str, str], options: Regrouping) -> PlanState:

@@ -40,7 +40,7 @@ class Move(Struct, frozen=True, omit_defaults=True, gc=False):
     is_oldest: bool = False  # If this is true, the moves before this one are no longer stored.
     original_edit_id: str = ""  # This is set if `edit_id` is a later edit that assigned the same move again.
     transit: Transit | None = None
-    is_destination: bool = False  # A plan saved this move as the destination of the preceding transit fence.
+    partner_key: int = 0  # If a plan saved this part of a transit move, this is the key of the other part.
     release_id: str | None = None  # This identifies the change that released the ranch.
     # An individual move ends at `ends_at`, or at its herd's first scheduled move after `ends_after`.
     ends_at: float | None = None
@@ -128,7 +128,7 @@ def count_own_steps(steps: Sequence[Step]) -> int:
 def drop_ended_moves(herd_moves: Timeline, individual_moves: Timeline, now: float) -> Timeline:
     """Forget individual moves that have ended, so that no change to `herd_moves` revives them."""
     if find_individual_move(herd_moves, individual_moves, now):
-        return tuple(_fix_past_end(move, herd_moves, now) for move in drop_old_moves(individual_moves, now))
+        return tuple(fix_past_end(move, herd_moves, now) for move in drop_old_moves(individual_moves, now))
     return list_pending_moves(individual_moves, now)
 
 
@@ -141,7 +141,7 @@ def drop_old_moves(timeline: Timeline, now: float) -> Timeline:
     return structs.replace(timeline[index], is_oldest=True), *timeline[index + 1 :]
 
 
-def _fix_past_end(move: Move, herd_moves: Timeline, now: float) -> Move:
+def fix_past_end(move: Move, herd_moves: Timeline, now: float) -> Move:
     """A move can end while a later one hides it, and must stay ended if that one is undone."""
     if move.ends_after is None or (ends_at := _get_end_time(move, herd_moves)) > now:
         return move

@@ -1,7 +1,9 @@
 """When a transit fence starts, and when it has lost its purpose."""
 
 import math
-from itertools import takewhile
+from collections import Counter
+from collections.abc import Container
+from itertools import pairwise
 from typing import NamedTuple
 
 from msgspec import structs
@@ -51,37 +53,52 @@ def find_destination(timeline: Timeline, move: Move) -> Move | None:
     """Return the destination of `move` if that is a transit fence, unless a later edit has replaced it."""
     if move.transit is None:
         return None
-    for later in takewhile(lambda each: not each.transit, list_pending_moves(timeline, move.starts_at)):
-        if later.is_destination and later.fence_digest == move.transit.destination_digest:
-            return later
     # The two moves of one transit request have consecutive keys.
-    destination = move.key + 1, move.transit.destination_digest
-    return next((each for each in timeline if (each.key, each.fence_digest) == destination), None)
+    key = move.partner_key or move.key + 1
+    for later in list_pending_moves(timeline, move.starts_at):
+        is_partner = later.key == key or later.partner_key == move.key
+        if is_partner and later.fence_digest == move.transit.destination_digest:
+            return later
+    return None
 
 
-def link_transits(due_move: Move, former_moves: Timeline, moves: Timeline) -> Timeline:
-    """Return a plan's pending `moves` with the transit moves of `former_moves`, whichever part is new.
-
-    A new move with the outline of a transit fence is an ordinary one, unless it is between the joined fences.
-    """
+def mark_transits(due_move: Move, former_moves: Timeline, moves: Timeline) -> Timeline:
+    """Set `transit` on those of a plan's pending `moves` that repeat or retime one of `former_moves`."""
+    transits = [(move.fence_digest, move.transit) for move in former_moves if move.transit]
+    joined_digests = [(digest, {each.origin_digest, each.destination_digest}) for digest, each in transits]
+    marked = [due_move, *moves, NO_MOVE]
     former_keys = {move.key for move in former_moves}
-    destinations = {find_destination(former_moves, move) for move in former_moves}
-    joined_digests = [
-        (move.fence_digest, {move.transit.origin_digest, move.transit.destination_digest})
-        for move in former_moves
-        if move.transit
-    ]
-    linked = [due_move, *moves]
-    for index in range(1, len(moves)):
-        previous, move, following = linked[index - 1 : index + 2]
-        if (move.fence_digest, {previous.fence_digest, following.fence_digest}) not in joined_digests:
-            continue
-        if move.key not in former_keys:
+    new_indexes = [index for index, move in enumerate(moves, 1) if move.key not in former_keys]
+    for index in new_indexes:
+        previous, move, following = marked[index - 1 : index + 2]
+        if (move.fence_digest, {previous.fence_digest, following.fence_digest}) in joined_digests:
             transit = Transit(previous.fence_digest, following.fence_digest, following.starts_at)
-            linked[index] = structs.replace(move, transit=transit)
-        if following in destinations or following.key not in former_keys:
-            linked[index + 1] = structs.replace(following, is_destination=True)
-    return tuple(linked[1:])
+            marked[index] = structs.replace(move, transit=transit)
+
+    # A retimed transit fence stays one without its neighbours, so that `drop_stale_transits` removes it.
+    missing_counts = Counter(digest for digest, _ in transits)
+    missing_counts.subtract(move.fence_digest for move in marked[1:] if move.transit)
+    for index in new_indexes:
+        move, following = marked[index : index + 2]
+        if not move.transit and missing_counts[move.fence_digest] > 0:
+            missing_counts[move.fence_digest] -= 1
+            transit = structs.replace(dict(transits)[move.fence_digest], ends_at=following.starts_at)
+            marked[index] = structs.replace(move, transit=transit)
+    return tuple(marked[1:-1])
+
+
+def link_transits(former_moves: Timeline, timeline: Timeline, new_keys: Container[int]) -> Timeline:
+    """Set `partner_key` on each new part of a transit move. An undo would not revert it on a former move."""
+    destinations = {find_destination(former_moves, move) for move in former_moves}
+    partner_keys = {}
+    for move, following in pairwise(timeline):
+        is_joined = move.transit and move.transit.destination_digest == following.fence_digest
+        if is_joined and (following.key in new_keys or following in destinations):
+            partner_keys[move.key], partner_keys[following.key] = following.key, move.key
+    return tuple(
+        structs.replace(move, partner_key=partner_keys.get(move.key, 0)) if move.key in new_keys else move
+        for move in timeline
+    )
 
 
 def drop_stale_transits(timeline: Timeline, now: float) -> Timeline:

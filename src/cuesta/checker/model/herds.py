@@ -9,7 +9,7 @@ from cuesta.checker.model.undo import copy_without_releases
 
 
 def register_collars(ranch: RanchModel, registration: RegisterCollars) -> None:
-    before = ranch.copy()
+    before, resumed = ranch.copy(), copy_without_releases(ranch)
     for herd_id in sorted({entry.herd_id for entry in registration.collars} - ranch.herd_keys.keys()):
         dev_euis = [entry.dev_eui for entry in registration.collars if entry.herd_id == herd_id]
         source_key = _select_source(before, dev_euis, registration.copy_plan_from)
@@ -22,6 +22,8 @@ def register_collars(ranch: RanchModel, registration: RegisterCollars) -> None:
         ranch.timelines.setdefault(collar.timeline_key, ())
         ranch.retired_dev_euis.discard(entry.dev_eui)
         if (herd_key := ranch.herd_keys[entry.herd_id]) != collar.herd_key:
+            if collar.herd_key:
+                _record_past_ends(ranch, resumed, collar)
             collar = collar._replace(herd_key=herd_key, joined_s=ranch.now_s)
         ranch.collars[entry.dev_eui] = collar._replace(animal_id=entry.animal_id or collar.animal_id)
     animal_ids = [collar.animal_id for collar in ranch.collars.values() if collar.animal_id]
@@ -29,6 +31,20 @@ def register_collars(ranch: RanchModel, registration: RegisterCollars) -> None:
         raise RefusalError("ear_tag_in_use")
     if not registration.confirm_fence_removal and is_fence_removed(before, ranch, before.collars):
         raise RefusalError("fence_removal")
+
+
+def _record_past_ends(ranch: RanchModel, resumed: RanchModel, collar: Collar) -> None:
+    """A dropped move that has ended in the herd which `collar` leaves stays ended if an undo restores it."""
+    key = collar.timeline_key
+    for label, change in ranch.changes.items():
+        if delta := change.deltas.get(key):
+            dropped = tuple(
+                move._replace(until_s=end_s, ends_at_herd_move=False)
+                if (end_s := resumed.get_end_time(collar, move)) <= ranch.now_s
+                else move
+                for move in delta.dropped
+            )
+            ranch.changes[label] = change._replace(deltas=change.deltas | {key: Delta(delta.added, dropped)})
 
 
 def is_fence_removed(before: RanchModel, after: RanchModel, dev_euis: Collection[str]) -> bool:

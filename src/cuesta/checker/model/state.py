@@ -89,7 +89,7 @@ class RanchModel:
         for collar in collars:
             moves = self.timelines[collar.timeline_key]
             for index, move in enumerate(moves):
-                if self._get_end_time(collar, move) <= self.now_s:
+                if self.get_end_time(collar, move) <= self.now_s:
                     self.timelines[collar.timeline_key] = moves[index + 1 :]
 
     def get_herd_key(self, herd_id: str) -> str:
@@ -135,7 +135,7 @@ class RanchModel:
 
     def get_individual_move(self, collar: Collar, time_s: float) -> Move | None:
         move = self.get_latest_move(collar.timeline_key, time_s)
-        return move if move.name and time_s < self._get_end_time(collar, move) else None
+        return move if move.name and time_s < self.get_end_time(collar, move) else None
 
     def get_due_move(self, collar: Collar, time_s: float) -> Move:
         return self.get_individual_move(collar, time_s) or self.get_latest_move(collar.herd_key, time_s)
@@ -156,7 +156,7 @@ class RanchModel:
                 moves.append(move._replace(time_s=time_s))
         return moves[1:]
 
-    def _get_end_time(self, collar: Collar, move: Move) -> float:
+    def get_end_time(self, collar: Collar, move: Move) -> float:
         if not move.ends_at_herd_move:
             return move.until_s
         times_s = (each.time_s for each in self.timelines[collar.herd_key] if each.is_scheduled)

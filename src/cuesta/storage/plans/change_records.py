@@ -11,6 +11,7 @@ from msgspec import Struct
 from cuesta.domain.change_sets import ChangeKind, ChangeSet
 from cuesta.domain.patches import Patch
 from cuesta.domain.regrouping import regroup_patch
+from cuesta.domain.state import PlanState
 from cuesta.risk.warnings import RiskWarning
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import ConflictError, NotFoundError
@@ -137,7 +138,7 @@ async def remove_collar_from_patches(ranch: LockedRanch, dev_eui: str) -> None:
     )
 
 
-async def regroup_collars_in_patches(ranch: LockedRanch, dev_euis: frozenset[str]) -> None:
+async def regroup_collars_in_patches(ranch: LockedRanch, former: PlanState, dev_euis: frozenset[str]) -> None:
     """Make the individual moves that undo restores for `dev_euis` follow the herds that they now join."""
     if not dev_euis:
         return
@@ -148,7 +149,7 @@ async def regroup_collars_in_patches(ranch: LockedRanch, dev_euis: frozenset[str
     updates = []
     for change_id, text in rows:
         patch = _decode_patch(text)
-        if (regrouped := regroup_patch(patch, dev_euis, ranch.plan_time)) != patch:
+        if (regrouped := regroup_patch(patch, former, dev_euis)) != patch:
             updates.append((change_id, regrouped))
     await ranch.connection.executemany("UPDATE changes SET patch = $2 WHERE change_id = $1", updates)
 

@@ -20,8 +20,9 @@ async def save_regrouping(
     options: Regrouping,
     details: ChangeSummary | None = None,
 ) -> Outcome:
-    await check_fence_removal(ranch, before, ranch, after, options)
-    await regroup_collars_in_patches(ranch, list_regrouped_collars(before, after))
+    dev_euis = list_regrouped_collars(before, after)
+    await regroup_collars_in_patches(ranch, await _resume_plans(ranch, before), dev_euis)
+    await check_fence_removal(ranch, before, ranch, after, options)  # This reads the updated patches.
     return await save_change(ranch, submission, kind, before, after, details)
 
 

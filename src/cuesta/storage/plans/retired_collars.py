@@ -8,11 +8,11 @@ from dataclasses import replace
 from math import inf
 
 from cuesta.domain.change_sets import ChangeKind
-from cuesta.domain.reverting import find_release_id, find_release_move
+from cuesta.domain.reverting import find_release_id
 from cuesta.domain.state import PlanState
 from cuesta.domain.timelines import get_due_move
 from cuesta.risk.warnings import Finding, Risk
-from cuesta.storage.collars.collar_states import IS_RESTORED
+from cuesta.storage.collars.collar_states import IS_RESTORED, RELEASE_VERSION
 from cuesta.storage.edits.edit_records import Edit
 from cuesta.storage.plans.holdings import fetch_holdings
 from cuesta.storage.plans.loading import load_plans
@@ -56,7 +56,7 @@ async def update_retired_collars(
     if release := edits[0] if kind == "release" else _find_restored_release(before, after, edits):
         return await _release_collars(ranch, release)
     if kind in ("retirement", "replacement"):
-        return await _find_kept_fences(ranch, before, after)
+        return await _assess_retirement(ranch, before, after)
     if kind == "undo" and find_release_id(before) and not find_release_id(after):
         # A collar that reports next week must not lose its fence to an emergency that is over.
         plans = (await load_plans(ranch, with_collars=False)).put_herds(after.herds.values())
@@ -67,15 +67,12 @@ async def update_retired_collars(
 
 
 async def keep_release(ranch: LockedRanch, before: PlanState, after: PlanState, dev_eui: str) -> PlanState:
-    """Assign an unconfirmed release again to a collar that was just retired, and count that version."""
+    """Assign a due, unconfirmed release again to a collar that was just retired, and count that version."""
     cohorts, _ = before.partition_cohorts({dev_eui})
-    release = find_release_move(await load_plans(ranch, with_collars=False))
-    if not (cohorts and release.release_id):
+    if not (cohorts and (release := before.list_steps(cohorts[0])[0].move).release_id):
         return after
-    is_due = before.list_steps(cohorts[0])[0].move.release_id
-    release_version = cohorts[0].schedule.versions[0] if is_due else release.key
     query = "SELECT confirmed_version FROM collars WHERE dev_eui = $1"
-    if await ranch.connection.fetchval(query, dev_eui) >= release_version:
+    if await ranch.connection.fetchval(query, dev_eui) >= cohorts[0].schedule.versions[0]:
         return after
     version = after.last_version + 1
     await _assign_release(ranch, version, release.edit_id, dev_eui)
@@ -102,7 +99,10 @@ async def _assign_release(ranch: LockedRanch, version: int, edit_id: str, dev_eu
 
 async def _release_collars(ranch: LockedRanch, release: Edit) -> list[Finding]:
     await ranch.connection.execute(_LOCK_COLLARS, ranch.ranch_id)
-    dev_euis = await _assign_release(ranch, release.version, release.edit_id, None)
+    return _list_release_findings(await _assign_release(ranch, release.version, release.edit_id, None))
+
+
+def _list_release_findings(dev_euis: Sequence[str]) -> list[Finding]:
     return (
         [Finding(Risk("releases_retired_collars", "note"), None, None, frozenset(dev_euis))]
         if dev_euis
@@ -110,11 +110,15 @@ async def _release_collars(ranch: LockedRanch, release: Edit) -> list[Finding]:
     )
 
 
-async def _find_kept_fences(ranch: LockedRanch, before: PlanState, after: PlanState) -> list[Finding]:
+async def _assess_retirement(ranch: LockedRanch, before: PlanState, after: PlanState) -> list[Finding]:
     active_dev_euis = [cohort.dev_euis for cohort in after.cohorts if cohort.herd_key]
-    findings = []
+    retired = frozenset[str]().union(*(each.dev_euis for each in before.cohorts)).difference(*active_dev_euis)
+    query = f"SELECT dev_eui FROM collars c WHERE dev_eui = ANY ($1) AND {RELEASE_VERSION} IS NOT NULL"
+    findings = _list_release_findings(
+        [row["dev_eui"] for row in await ranch.connection.fetch(query, retired)]
+    )
+    holdings = await fetch_holdings(ranch, retired)
     for cohort in before.cohorts:
-        holdings = await fetch_holdings(ranch, cohort.dev_euis.difference(*active_dev_euis))
         for holding, dev_euis in holdings.group_collars(cohort.dev_euis).items():
             if holding.is_heard and any(fence.rings for fence in holding.list_possible_fences(inf)):
                 herd_id = before.get_herd_of(cohort).herd_id
