@@ -1,4 +1,4 @@
-"""API1, API2: a delayed attempt cannot undo a later write (FAULT5).
+"""API1, API2: a delayed attempt cannot undo a later write.
 
 Steps: machine 0 (its load balancer and its node) is paused. Clients send keyed edits to it, and give up
 after 5 s. Each ranch's release then succeeds on machine 1, and machine 0 resumes. A client's clock is
