@@ -31,8 +31,18 @@ stamped a request without `Attempt-Time` when it resumed, so the request looked 
 Each write makes one more call from its worker to the node, and one without a key now stores a row too. A client whose clock is
 slow repeats a write once if the ranch was changed within its clock's error.
 
-Only the closed connection protects a release, a write without `Attempt-Time` and one from a fast clock while they wait in a paused
-nginx, because nothing in such a request differs from a new one.
+Only the closed connection protects a release that waits in a paused nginx, and a write without a correct `Attempt-Time` in one whose
+host has no node.
+
+## What a second tester found
+
+- Without a FIN, an edit from a fast clock or without `Attempt-Time` still passed a paused nginx. Heartbeats now name their host and
+  its latest pause, and such a write is refused if its load balancer's host has just resumed. While a node there is silent, the write
+  first waits 2.5 s for it, because nginx is heard sooner than the node.
+- Since nginx no longer set `Attempt-Time`, a new release from plain curl was refused for a second after a pause. For a release,
+  nginx's stamp counts again.
+
+The last two tests of `tests/server/test_takeover.py` show these.
 
 ## Tests
 

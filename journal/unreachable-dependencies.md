@@ -24,6 +24,8 @@ this works for a node that has lost its peers as well.
   named by the setting that configures them.
 - The first version refused API requests as soon as a peer's heartbeat looked better. An existing test then saw `/readyz` fail at
   the start of an outage, because that heartbeat was a second old. Both responses now wait for the same 4 s.
+- A second tester showed that a node took its ranches back in a database outage, after it had unloaded them. It now waits for the
+  database too. And a node that lacked both links remembered only one, so it did not pass API requests on.
 
 ## Cost
 

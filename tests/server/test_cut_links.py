@@ -7,6 +7,7 @@ import pytest
 import pytest_asyncio
 
 from cuesta.cluster.tasks import wait_until
+from cuesta.server.membership.dependencies import SETTLING_TIME_S
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
 from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.ranches.transactions import write_ranch
@@ -141,3 +142,25 @@ async def test_a_node_that_fails_between_parse_and_bind_does_not_block_a_release
         with pytest.raises(StoreUnavailableError):
             await abandon_transaction(database)
     assert is_released.is_set()
+
+
+async def test_a_node_without_both_dependencies_passes_a_release_on(harness, collar):
+    owner, standby, _ = collar.list_nodes()
+    url = f"{owner.direct_url}/v1/ranches/{collar.ranch_id}/release"
+    async with cut_links(harness.cluster, owner, "database", "network_server"):
+        await harness.wait_for_metric(standby, ("cuesta_peer_up", owner.endpoint.address), 0)
+        await asyncio.sleep(SETTLING_TIME_S)  # The node has then noticed the second link too.
+        response = await harness.post(url, b"", harness.cluster.secrets.admin_token)
+    assert response.get_header("X-Accel-Redirect") == "@reroute"
+
+
+async def test_a_node_takes_no_ranch_back_in_a_database_outage(harness, collar):
+    owner, standby, _ = collar.list_nodes()
+    async with cut_links(harness.cluster, owner, "network_server"):
+        await harness.wait_for_metric(standby, ("cuesta_peer_up", owner.endpoint.address), 0)
+        version = await collar.save_edit()
+        await asyncio.sleep(2)  # The owner has then unloaded the ranch.
+        async with harness.inject_fault("pause"):
+            await harness.cluster.context.network.heal_partitions()
+            await asyncio.sleep(2 * SETTLING_TIME_S)
+            await collar.receive_version(version, harness.cluster.webhook_url)

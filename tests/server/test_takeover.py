@@ -1,6 +1,7 @@
 """Three nodes under faults of processes and connections."""
 
 import asyncio
+import socket
 import time
 
 import pytest
@@ -148,3 +149,26 @@ async def test_a_write_that_stalled_in_an_api_worker_is_not_saved(harness, colla
     await harness.wait_for_metric(node, refusal_key, refusal_count + 1)
     writer.close()
     assert not (await collar.ranch.get_herd("herd")).is_released
+
+
+def forward_write(harness, node, path, body):
+    """Send what a load balancer on this host sends for a client that sets no Attempt-Time."""
+    request = harness.http.post(node.direct_url + path).bearer_auth(harness.cluster.secrets.admin_token)
+    request = request.header("X-Forwarded-At", f"{time.time()} {socket.gethostname().lower()}:443")
+    return asyncio.ensure_future(request.body_json(body).build().send())
+
+
+async def test_a_write_from_the_load_balancer_of_a_resumed_host_is_not_saved(harness, collar):
+    paused, other, *_ = collar.list_nodes()
+    async with harness.inject_fault("pause", paused):
+        await asyncio.sleep(6)  # The ingress relays the last heartbeat for 2 s of this.
+        response = forward_write(harness, other, f"/v1/ranches/{collar.ranch_id}/herds", {"id": "late"})
+    assert (await response).status == 503
+
+
+async def test_a_resumed_node_saves_a_new_release(harness, collar):
+    node = collar.list_nodes()[0]
+    async with harness.inject_fault("pause", node):
+        await asyncio.sleep(2)
+    await harness.get_metrics(node)
+    assert (await forward_write(harness, node, f"/v1/ranches/{collar.ranch_id}/release", {})).status == 201

@@ -5,6 +5,7 @@ its ranches to its peers before it closes the port, so a restart fails no reques
 """
 
 import asyncio
+import socket
 import zlib
 from contextlib import suppress
 from math import nan
@@ -19,6 +20,7 @@ from cuesta.server.gateways.counter_reads import CounterReads
 from cuesta.server.membership import coordinator
 from cuesta.server.membership.dependencies import DATABASE, PROBE_INTERVAL_S, Dependencies
 from cuesta.server.membership.ownership import Ownership
+from cuesta.server.membership.paused_hosts import PausedHosts
 from cuesta.server.membership.peers import Peers
 from cuesta.server.network_server import NetworkServer
 from cuesta.server.observability.gauges import StateCollector, WebhookCollector
@@ -111,6 +113,7 @@ class Node:
             PEER_PATH, settings.node_token, tls_context, settings.tls_server_name
         )
         self.peers = peers = Peers(peer_settings, self, outcomes, tasks)
+        self.paused_hosts = PausedHosts(peers)
         self._directory = Directory(database, ranches, peers, tasks)
         self._admission = Admission(self._handle_batch, outcomes, settings.batch_interval_s)
         self.connections = InboundConnections(
@@ -190,7 +193,7 @@ class Node:
 
     @property
     def _is_impaired(self) -> bool:
-        return self._has_clock_fault or self.dependencies.missing_name is not None
+        return self._has_clock_fault or bool(self.dependencies.missing_names)
 
     def get_status(self) -> NodeStatus:
         ranch_count, collar_count = self.ranches.owned_counts
@@ -204,6 +207,8 @@ class Node:
             peer_addresses=list(self.peers.connections),
             reachable_dependencies=self.dependencies.list_reachable(),
             takeover_ages_s=self.ranches.get_takeover_ages(),
+            host_name=socket.gethostname().lower(),
+            running_duration_s=self.get_running_duration(),
         )
 
     def update_owners(self) -> None:
@@ -222,6 +227,7 @@ class Node:
         if status.address != self.settings.node_address:  # An ingress can know this node by two addresses.
             self.clock.record_peer_report(status.address, status.has_clock_skew)
             self.dependencies.record_peer_status(status)
+            self.paused_hosts.record_status(status)
             self.ranches.record_takeovers(status.takeover_ages_s)
 
     def record_hints(self, hints: Hints) -> None:
@@ -372,15 +378,15 @@ class Node:
         dependencies = self.dependencies
         dependencies.start_probe(DATABASE, self.database.can_commit)
         self.network_server.add_probes(self._ownership.list_ranch_ids())
-        for url, probe in self.network_server.probes.items():
-            dependencies.start_probe(url, probe.is_reachable)
-        previous_name = dependencies.missing_name
+        for name, probe in self.network_server.probes.items():
+            dependencies.start_probe(name, probe.is_reachable)
+        previous_names = set(dependencies.missing_names)
         dependencies.compare_with_peers()
-        if dependencies.missing_name != previous_name:
+        if dependencies.missing_names != previous_names:
             self.update_owners()
-            if dependencies.missing_name:
-                logger.error("dependency_unreachable", dependency=dependencies.missing_name)
-            else:
+            for name in dependencies.missing_names - previous_names:
+                logger.error("dependency_unreachable", dependency=name)
+            if not dependencies.missing_names:
                 logger.info("ranches_reclaimed")
 
     async def _terminate_abandoned_sessions(self) -> None:

@@ -72,6 +72,7 @@ class OutboundConnection:
         self.failure_reason = "no connection was attempted"
         # If this is true, a server answers at the address but refuses this path and token.
         self.is_rejected = False
+        self.is_closed_by_host = False  # If this is true, the node has stopped, but its host still runs.
         self._settings = settings
         self._listener = listener
         self._outcomes = outcomes
@@ -177,6 +178,7 @@ class OutboundConnection:
                 await self._run_connection()
             except (OSError, EOFError, WebSocketException, msgspec.DecodeError) as error:
                 self.is_rejected = isinstance(error, InvalidStatus)
+                self.is_closed_by_host = isinstance(error, ConnectionError) or not isinstance(error, OSError)
                 self._set_unreachable(str(error) or repr(error))
             if not self._should_reconnect.is_set():
                 self._attempt_ended.set()
@@ -254,7 +256,7 @@ class OutboundConnection:
             self._listener.handle_hints(hints)
         if response.status:
             self.status = response.status
-            self.is_rejected = False
+            self.is_rejected = self.is_closed_by_host = False
             self.failure_reason = "the node is not serving"
             self._attempt_ended.set()
             self._listener.handle_status(self)

@@ -58,7 +58,7 @@ class NodeApp:
         """Return why another node must serve the API."""
         if fault := self._node.clock.find_fault():
             return build_clock_error(fault)
-        if self._node.dependencies.missing_name == DATABASE:
+        if DATABASE in self._node.dependencies.missing_names:
             return build_store_error("use another node, which reaches it")
         return None
 

@@ -26,6 +26,7 @@ Probe = Callable[[], Awaitable[bool]]
 class _Dependency:
     succeeded_at: float = -inf
     failed_at: float = -inf
+    working_since: float = inf
     missing_since: float = inf  # Since this time, a peer has reached it and this node has not.
 
     @property
@@ -35,7 +36,7 @@ class _Dependency:
 
 class Dependencies:
     def __init__(self, tasks: BackgroundTasks) -> None:
-        self.missing_name: str | None = None  # The node hands over its ranches while this is set.
+        self.missing_names: set[str] = set()  # The node hands over its ranches unless this is empty.
         self._tasks = tasks
         self._dependencies: dict[str, _Dependency] = {}
         self._peer_statuses: dict[str, tuple[float, NodeStatus]] = {}  # Each has its expiry time.
@@ -58,27 +59,24 @@ class Dependencies:
 
     def _is_reachable_only_by_peer(self, name: str) -> bool:
         """Return whether a serving peer reaches `name` and all that this node does, but this node fails."""
-        if name not in self._dependencies or not self._dependencies[name].is_failing:
+        if not self._dependencies[name].is_failing:
             return False
         names = {name, *self.list_reachable()}
         return any(names.issubset(status.reachable_dependencies) for status in self._list_serving_peers())
 
     def compare_with_peers(self) -> None:
-        """Update `missing_name`. It outlasts a later common outage, in which a peer has newer fences."""
+        """Update `missing_names`. No ranch returns in a database outage, because it could not be loaded."""
         now = time.monotonic()
         for name, dependency in self._dependencies.items():
             dependency.missing_since = (
                 min(dependency.missing_since, now) if self._is_reachable_only_by_peer(name) else inf
             )
             if now - dependency.missing_since > SETTLING_TIME_S:
-                self.missing_name = name
-        if self.missing_name:
-            dependency = self._dependencies[self.missing_name]
-            if (
-                dependency.succeeded_at - dependency.failed_at > SETTLING_TIME_S
-                or not self._list_serving_peers()
-            ):
-                self.missing_name = None
+                self.missing_names.add(name)
+            elif _have_recovered(dependency, self._dependencies[DATABASE]):
+                self.missing_names.discard(name)
+        if not self._list_serving_peers():
+            self.missing_names.clear()
 
     def _list_serving_peers(self) -> list[NodeStatus]:
         now = time.monotonic()
@@ -92,5 +90,13 @@ class Dependencies:
 async def _probe_dependency(dependency: _Dependency, probe: Probe) -> None:
     if await probe():
         dependency.succeeded_at = time.monotonic()
+        dependency.working_since = min(dependency.working_since, dependency.succeeded_at)
     else:
         dependency.failed_at = time.monotonic()
+        dependency.working_since = inf
+
+
+def _have_recovered(*dependencies: _Dependency) -> bool:
+    """Return whether probes have shown all of `dependencies` working together for `SETTLING_TIME_S`."""
+    since = max(each.working_since for each in dependencies)
+    return min(each.succeeded_at for each in dependencies) > since + SETTLING_TIME_S

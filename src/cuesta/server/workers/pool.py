@@ -168,8 +168,9 @@ class WorkerPool:
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         ranch_id = match[1] if (match := _RANCH_PATH.match(scope["path"])) else ""
         try:
-            stalled_writes.refuse_stalled_write(scope, self._node.get_running_duration())
+            running_duration_s = self._node.get_running_duration()
             scope["read_at"], read_at = time.time(), time.monotonic()
+            await stalled_writes.refuse_stalled_write(scope, running_duration_s, self._node.paused_hosts)
             is_urgent, receive = await detect_urgency(scope, receive)
             async with self._node.api_admission.admit_request(ranch_id, scope, is_urgent):
                 with (

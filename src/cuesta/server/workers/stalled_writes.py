@@ -1,4 +1,4 @@
-"""Recognizes a write that waited while the node was paused, or whose client no longer waits for it.
+"""Recognizes a write that waited while a machine was paused, or whose client no longer waits for it.
 
 The client may have been refused by another node, and the farmer may have acted since.
 """
@@ -11,19 +11,29 @@ from http import HTTPStatus
 from starlette.types import Receive, Scope
 
 from cuesta.server.http.asgi import HttpError
-from cuesta.storage.ranches.attempts import BACKLOG_DURATION_S
+from cuesta.server.membership.paused_hosts import PausedHosts
+from cuesta.storage.ranches.attempts import BACKLOG_DURATION_S, MAX_TRANSIT_TIME_S
 
 
-def refuse_stalled_write(scope: Scope, running_duration_s: float) -> None:
+async def refuse_stalled_write(scope: Scope, running_duration_s: float, paused_hosts: PausedHosts) -> None:
     """Check a write that was just read. `running_duration_s` is the time since the node's latest pause."""
-    if running_duration_s > BACKLOG_DURATION_S or scope["method"] in ("GET", "HEAD"):
+    if scope["method"] in ("GET", "HEAD"):
         return
+    headers = dict(scope["headers"])
+    forwarded_at, _, load_balancer = headers.get(b"x-forwarded-at", b"0").decode("latin-1").partition(" ")
     try:
-        age_s = time.time() - float(dict(scope["headers"]).get(b"attempt-time", 0))
+        age_s = abs(time.time() - float(headers.get(b"attempt-time", 0)))
+        forwarded_age_s = abs(time.time() - float(forwarded_at))
     except ValueError:
-        return  # The API refuses the header.
-    if not abs(age_s) <= running_duration_s:
-        detail = "the node was paused, so it has not saved this request; send it again"
+        return  # The API refuses an invalid Attempt-Time.
+    if scope["path"].endswith("/release"):  # It must not depend on its client's clock.
+        age_s = min(age_s, forwarded_age_s)
+    elif load_balancer and age_s > MAX_TRANSIT_TIME_S:
+        read_at = time.monotonic()
+        resumed_at = await paused_hosts.find_resumption_time(load_balancer.rpartition(":")[0])
+        running_duration_s = min(running_duration_s, read_at - resumed_at)
+    if running_duration_s <= BACKLOG_DURATION_S and not age_s <= running_duration_s:
+        detail = "a node was paused, so this request was not saved; send it again"
         raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "node_resumed", detail)
 
 
