@@ -18,7 +18,7 @@ from tests.reproductions.support.clusters import start_cluster
 from tests.reproductions.support.processes import list_own_processes, pause_processes
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 RANCH_COUNT = 5
 
@@ -69,7 +69,6 @@ def find_violations(cluster):
             )
 
 
-@mark_open_bug()
 def test_paused_balancer_saves_write_of_fast_clock():
     with start_cluster(node_count=2) as cluster:
         assert_no_violations(find_violations(cluster))

@@ -11,7 +11,7 @@ from tests.reproductions.support.clusters import start_cluster
 from tests.reproductions.support.processes import list_own_processes, pause_processes
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -29,7 +29,6 @@ def find_violations(cluster):
         time.sleep(2)
 
 
-@mark_open_bug()
 def test_resumed_node_refuses_new_release():
     with start_cluster() as cluster:
         assert_no_violations(find_violations(cluster))
