@@ -22,3 +22,7 @@ does not count.
 
 `tests/plans/test_undo.py`, `test_rejoin_keeps_the_handover_of_an_undelivered_urgent_undo` and
 `test_penned_collar_keeps_its_handover_while_another_lacks_an_urgent_fence`.
+
+The first fix had also loosened the checker, which demanded no handover whenever the due move stayed the same. The
+model-based test now demands one again if the API has shown that every collar of the herd has that move and no open
+fence (`tests/checker/test_model_reversals.py`). The simulator's replay has no such listing, and keeps the looser rule.

@@ -15,6 +15,14 @@ _ATTENTION_FLAGS = {"unknown_version", "key_mismatch", "malformed_report"}
 _LINK_FLAGS = {"never_heard", "silent", "not_receiving"}
 
 
+def _has_only_due_fence(collar):
+    return (
+        collar["has_due_fence"]
+        and collar["confirmed_version"] == collar["due_version"]
+        and collar["handover"] not in ("open", "straggling")
+    )
+
+
 async def check_ranch(world, ranch):
     model, previous_collars = ranch.model, ranch.collars
     herds = (await world.require_success(ranch, "GET", "/herds"))["items"]
@@ -25,6 +33,11 @@ async def check_ranch(world, ranch):
     check_herds(model, ranch.translator.parse_herds(herds), SHAPES)
     ranch.translator.record_copied_ids(model, herds)
     require_equal("active collars", "the ranch", sorted(ranch.collars), sorted(model.collars))
+    model.delivered_moves = frozenset(
+        (key, model.get_current_move(key).name)
+        for herd_id, key in model.herd_keys.items()
+        if all(_has_only_due_fence(ranch.collars[name]) for name in model.list_members(herd_id))
+    )
     for name, collar in ranch.collars.items():
         if collar["last_contact_at"]:
             ranch.judge.record_contact(name)

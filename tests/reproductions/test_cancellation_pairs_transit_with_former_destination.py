@@ -14,7 +14,7 @@ import time
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
 from tests.reproductions.support.times import format_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 DAY_S = 86400
 
@@ -64,6 +64,5 @@ def find_violations(cluster):
             )
 
 
-@mark_open_bug()
 def test_cancellation_pairs_transit_with_former_destination(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

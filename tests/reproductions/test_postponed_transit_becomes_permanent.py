@@ -15,7 +15,7 @@ from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import list_warning_codes
 from tests.reproductions.support.shapes import build_paddock
 from tests.reproductions.support.times import format_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -50,6 +50,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_postponed_transit_becomes_permanent(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -16,7 +16,7 @@ from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import list_warning_codes
 from tests.reproductions.support.shapes import build_paddock, build_rectangle, get_center
 from tests.reproductions.support.times import format_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def save_pen(ranch, animal, geometry, **fields):
@@ -60,6 +60,5 @@ def find_violations(cluster):
             )
 
 
-@mark_open_bug()
 def test_rejoin_inherits_lack_of_handover(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -12,7 +12,7 @@ CONTROL=1: there is no second herd.
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import list_warning_codes
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -36,6 +36,5 @@ def find_violations(cluster):
         yield f"the collar was retired from a fenced herd, and has lost its fence; warnings={codes}"
 
 
-@mark_open_bug()
 def test_retirement_sends_undone_release(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

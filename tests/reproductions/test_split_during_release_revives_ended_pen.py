@@ -15,7 +15,7 @@ from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import list_warning_codes
 from tests.reproductions.support.shapes import build_paddock, build_rectangle
 from tests.reproductions.support.times import sleep_until
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -48,6 +48,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_split_during_release_revives_ended_pen(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -72,6 +72,8 @@ class RanchModel:
     # new edit.
     reassigning_authors: dict[str, str] = field(default_factory=dict)
     reassigned_moves: set[tuple[str, str]] = field(default_factory=set)  # Each is a timeline key and a name.
+    # The API has shown, since the latest operation, that all collars of these herds have these due moves.
+    delivered_moves: frozenset[tuple[str, str]] = frozenset()
     max_move_count: int = 0  # This is the highest move count of any timeline so far.
 
     def copy(self) -> Self:

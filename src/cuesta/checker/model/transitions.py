@@ -36,6 +36,7 @@ def apply_operation(before: RanchModel, operation: operations.Operation, author:
     """Return the ranch after `operation`, or raise RefusalError or UnspecifiedError."""
     ranch = before.copy()
     ranch.author = author
+    ranch.delivered_moves = frozenset()
     _HANDLERS[type(operation)](ranch, operation)
     keys = [key for key, moves in ranch.timelines.items() if moves != before.timelines.get(key, ())]
     edits.drop_unused_transits(ranch, keys)
@@ -47,11 +48,12 @@ def apply_operation(before: RanchModel, operation: operations.Operation, author:
     }
     if isinstance(operation, _Reversal):
         ranch.reassigning_authors |= {ranch.get_current_move(key).name: author for key in deltas}
-        # A move that stays due can keep its lack of a handover.
+        # A move that stays due keeps its lack of a handover only while a collar may lack it.
         ranch.reassigned_moves |= {
             (key, move.name)
             for key in deltas
             if (move := ranch.get_current_move(key)) != before.get_current_move(key)
+            or (key, move.name) in before.delivered_moves
         }
     ranch.changes[operation.label] = Change(
         len(ranch.changes),
