@@ -11,6 +11,9 @@ without a fix reports the same state.
 **Fix.** These reports now enter the log. They end nothing by themselves. They prove an earlier return that is in sequence with them, and they separate escaped reports
 of different versions. `contacts.reported_containment` gives `is_unfenced`, the unfenced incident and `animal_unfenced` during an escape.
 
+A reviewer then showed a second event when the same fence was reissued and one report had no fix. Each report now has its fence's fingerprint, and one without a position
+separates only different fences (`test_a_report_without_a_fix_separates_only_escapes_from_different_fences`).
+
 **Cost.** One row for each such report during an escape. An escaped collar whose first fix after a handover is invalid raises one more event, marked as uncertain.
 
 **Tests.** In `tests/storage/test_observations.py`, from `test_an_escape_from_the_next_fence_has_its_own_event` to `test_a_report_of_the_next_fence_does_not_prove_a_replay`.

@@ -15,6 +15,9 @@ A report with an estimated time, or one that follows a possible replay, must als
 
 Two things delayed returns needlessly. A gap within an escape left an escaped report without a successor, and the first inside report after a long gap got no challenge.
 
+Seed 20000121 of the model-based test had two events for one escape. The clock stepped back just before a delayed escaped report, which then fitted nowhere. It now stays in the gap
+that its counter fills, if its timestamp agrees with the next report's. It remains ambiguous, so the return needs a challenge. The table below predates this change.
+
 The rules and their limits are now in `domain/report_order.py`.
 
 | Runs of 5,000 with all faults | Hidden | Wrong and certain | Merged, uncertain | One more event |

@@ -16,7 +16,7 @@ from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import select_fields
 from tests.reproductions.support.shapes import build_paddock, get_center
 from tests.reproductions.support.times import format_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -41,6 +41,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_reissued_fence_repeats_escape(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

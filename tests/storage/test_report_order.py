@@ -3,7 +3,9 @@
 import pytest
 from msgspec import structs
 
+from cuesta.protocol.report import TelemetrySection, decode_report, encode_report
 from tests.storage.test_observations import CollarDriver
+from tests.support.fences import create_paddock
 from tests.support.storage import COW_1
 
 
@@ -55,6 +57,21 @@ async def test_the_first_inside_report_after_a_long_loss_gets_the_challenge(coll
     collar.frame_counter += 10
     await collar.prove_return()
     assert await collar.get_escape_state() == ("contained", 1)
+
+
+@pytest.mark.parametrize(("paddock_number", "expected_count"), [(1, 1), (2, 2)])
+async def test_a_report_without_a_fix_separates_only_escapes_from_different_fences(
+    collar, paddock_number, expected_count
+):
+    await collar.send_reports("escaped")
+    await collar.ranch.save([COW_1], create_paddock(3))
+    collar.version = (await collar.ranch.save([COW_1], create_paddock(paddock_number))).version
+    await collar.load_record()
+    uplink = collar.build_uplink("not_entered")
+    report = structs.replace(decode_report(uplink.payload), telemetry=TelemetrySection(None, None))
+    await collar.deliver_uplink(structs.replace(uplink, payload=encode_report(report)))
+    await collar.send_reports("escaped")
+    assert await collar.get_escape_state() == ("escaped", expected_count)
 
 
 async def test_a_slow_server_clock_hides_no_lost_fence(collar):

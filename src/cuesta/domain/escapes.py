@@ -131,7 +131,11 @@ class ContainmentLog:
             )
             is_confirmed = is_old or (is_in_order and is_recent and (fills_gap or not report.is_escaped))
             arrival = Arrival.OLD if is_confirmed else Arrival.LATE
-            is_plausible = is_in_order and (is_old or is_recent)
+            # The clock can have stepped just before `report`. It stays ambiguous, so it hides no escape.
+            follows_step = (
+                report.is_escaped and not is_old and fills_gap and after and is_in_sequence(report, after)
+            )
+            is_plausible = (is_in_order or follows_step) and (is_old or is_recent)
             if is_plausible and time == report.reported_at and report.arrival is not Arrival.UNORDERED:
                 return structs.replace(report, arrival=arrival)
             fits_counters = (is_old or not report.is_escaped) and fits_between(before, report, after)
@@ -250,6 +254,11 @@ def _is_probable_return(last: ContainmentReport, inside: ContainmentReport, afte
 def _may_separate(last: ContainmentReport, inside: ContainmentReport, after: ContainmentReport) -> bool:
     """Return False if `inside` is taken for a replay, because the escape's own counters continue."""
     if not inside.is_inside:  # A collar enforces a new fence only once its animal has entered that.
+        has_same_fence = (
+            last.fence_fingerprint is not None and last.fence_fingerprint == inside.fence_fingerprint
+        )
+        if has_same_fence and inside.position is None:
+            return False  # A collar without a fix reports the same, and a reissue leaves its fence enforced.
         return last.version < (inside.version or after.version) <= after.version
     if last.session == after.session != inside.session:
         return False

@@ -130,6 +130,7 @@ class ContainmentReport(Struct, frozen=True, gc=False, array_like=True):
     arrived_at: float = 0.0
     is_answer: bool = False  # It answers a challenge, so it follows each escaped report that arrived earlier.
     may_be_lost_report: bool = False  # It can be a replay of a report that a restore has lost.
+    fence_fingerprint: int | None = None  # This is None if the fence of `version` was unknown.
 
     @property
     def is_escaped(self) -> bool:

@@ -109,6 +109,7 @@ def _log_report(
         return
     timestamp = uplink.received_at + (order.clock_offset_s if arrival in (Arrival.OLD, Arrival.LATE) else 0)
     has_other_time = abs(reported_at - timestamp) > MAX_WEBHOOK_LATENCY_S
+    fence = collar.find_fence(active.receipt.version)
     report = structs.replace(
         build_containment_report(uplink, active, position, arrival, now),
         is_time_estimated=has_other_time and arrival is not Arrival.HIGHEST,
@@ -116,6 +117,7 @@ def _log_report(
         may_precede_lost_return=_may_precede_lost_return(collar, uplink, reported_at, now),
         is_answer=arrival in (Arrival.HIGHEST, Arrival.LATEST) and has_proven_liveness(collar),
         may_be_lost_report=order.may_be_lost_uplink,
+        fence_fingerprint=fence.fingerprint if fence else None,
     )
     is_near_escape = arrival is not Arrival.HIGHEST and reported_at <= order.escaped_at + MAX_WEBHOOK_DELAY_S
     if report.is_escaped:
