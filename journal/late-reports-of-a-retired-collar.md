@@ -15,8 +15,10 @@ The node that gets such a webhook commits its receipts before it answers, and it
 the retirement. Later positions are ignored, because a collar that is carried away leaves its fence.
 
 Keeping retired collars loaded for a while was rejected: it puts a limit on "however late", and every count and group
-would have had to exclude them. The cost is a batched transaction for each report of a retired collar. A position that
-an 11-byte report gives relative to its fence is not resolved.
+would have had to exclude them. The cost is a batched transaction for each report of a retired collar.
+
+This fix first raised [false escapes](false-escape-of-a-retired-collar.md) and
+[ignored returns](return-before-a-retirement.md).
 
 ## Test
 

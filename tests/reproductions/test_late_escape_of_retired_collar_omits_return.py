@@ -15,7 +15,7 @@ from tests.reproductions.support.ranch_actions import list_events, register_anim
 from tests.reproductions.support.ranches import Animal, Ranch
 from tests.reproductions.support.shapes import build_paddock, get_center
 from tests.reproductions.support.times import format_time, parse_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -44,6 +44,5 @@ def find_violations(cluster):
             )
 
 
-@mark_open_bug()
 def test_late_escape_of_retired_collar_omits_return(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -16,7 +16,7 @@ from tests.reproductions.support.ranch_actions import list_events, register_anim
 from tests.reproductions.support.ranches import Animal, Ranch
 from tests.reproductions.support.shapes import SOUTH, WEST, build_paddock, get_center
 from tests.reproductions.support.times import format_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -52,6 +52,5 @@ def find_violations(cluster):
             yield f"case={case} events={events} escapes={escapes}"
 
 
-@mark_open_bug()
 def test_retired_collar_raises_false_escape(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

@@ -354,9 +354,10 @@ class Ranches:
     def _store_changes(
         self, ranch: LoadedRanch, changes: RanchChanges, records: dict[str, CollarRecord]
     ) -> None:
+        if changes.is_complete or changes.removed_dev_euis:
+            self.drain_contacts(ranch)
         if changes.is_complete:
             self.complete_load_count += 1
-            self.drain_contacts(ranch)
             ranch.reconciler.downlinks.cancel_unwritten()
             ranch.reconciler = self._create_reconciler(ranch.ranch_id)
             ranch.unapplied_records = {}

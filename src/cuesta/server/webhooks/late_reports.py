@@ -6,14 +6,10 @@ from collections.abc import Sequence
 
 from cuesta.domain.clock import Clock
 from cuesta.lorawan.events import NetworkEvent, Uplink
-from cuesta.protocol.records import Arrival, ContainmentReport, ReceiptClaim
+from cuesta.protocol.records import ContainmentReport, ReceiptClaim
 from cuesta.protocol.report import Report
-from cuesta.reconciler.collars.reports import (
-    build_claims,
-    build_containment_report,
-    list_receipts,
-    read_report,
-)
+from cuesta.reconciler.collars.reports import build_claims, list_receipts, read_report
+from cuesta.reconciler.collars.retired import observe_retired_report
 from cuesta.server.runtime.batching import Batcher
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.webhooks.pending import build_store_error
@@ -33,7 +29,9 @@ class LateReports:
 
     async def record_event(self, event: NetworkEvent) -> None:
         """Make the report in `event` durable, if its device is a retired collar."""
-        if not (isinstance(event, Uplink) and (report := read_report(event)) and list_receipts(report)):
+        if not (isinstance(event, Uplink) and (report := read_report(event))):
+            return
+        if not (_get_active_version(report) or list_receipts(report)):
             return
         key = event.dev_eui, event.session_id, event.frame_counter, event.payload
         if not await asyncio.shield(self._commits.submit(key, (event, report))):
@@ -47,22 +45,23 @@ class LateReports:
         return [True] * len(batch)
 
     async def _write_batch(self, batch: list[tuple[Uplink, Report]]) -> None:
-        retirements = await fetch_retirements(self._database, {uplink.dev_eui for uplink, _ in batch})
+        keys = [(uplink.dev_eui, _get_active_version(report)) for uplink, report in batch]
+        retirements = await fetch_retirements(self._database, set(keys))
         claims: list[ReceiptClaim] = []
         reports: defaultdict[str, list[ContainmentReport]] = defaultdict(list)
-        for uplink, report in batch:
-            if (retirement := retirements.get(uplink.dev_eui)) is None:
+        for key, (uplink, report) in zip(keys, batch, strict=True):
+            if (retirement := retirements.get(key)) is None:
                 continue
             now = self._clock.get_time(retirement.ranch_id)
             claims += build_claims(uplink, list_receipts(report), now)
-            # After its retirement, a collar that leaves its fence is being carried away.
-            is_in_service = retirement.pruned_until < uplink.received_at <= retirement.retired_at
-            if is_in_service and report.active and report.active.receipt.version:
-                position = report.telemetry.position if report.telemetry else None
-                reports[uplink.dev_eui].append(
-                    build_containment_report(uplink, report.active, position, Arrival.LATE, now)
-                )
+            if entries := observe_retired_report(retirement, uplink, report, now):
+                reports[uplink.dev_eui] += entries
         if claims:
             await record_claims(self._database, claims, self._fleet_key)
         if reports:
-            await record_late_escapes(self._database, reports, retirements)
+            ranch_ids = {each.record.dev_eui: each.ranch_id for each in retirements.values()}
+            await record_late_escapes(self._database, reports, ranch_ids)
+
+
+def _get_active_version(report: Report) -> int:
+    return report.active.receipt.version if report.active else 0

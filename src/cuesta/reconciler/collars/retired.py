@@ -1,0 +1,43 @@
+"""Decides what a report adds to the log of a collar that was retired before the report arrived.
+
+The report is observed by the owner's rules, from the collar's last contact. That contact stays unchanged.
+"""
+
+from msgspec import structs
+
+from cuesta.domain.report_order import MAX_WEBHOOK_LATENCY_S
+from cuesta.lorawan.events import Uplink
+from cuesta.protocol.records import ContainmentReport
+from cuesta.protocol.report import Report
+from cuesta.protocol.retirement_records import Retirement
+from cuesta.reconciler.collars.observing import observe_earlier_report, observe_latest_report
+from cuesta.reconciler.collars.state import CollarState
+
+
+def observe_retired_report(
+    retirement: Retirement, uplink: Uplink, report: Report, now: float
+) -> list[ContainmentReport]:
+    """Return the entries for the collar's log: none, or that of `report` and the possible returns."""
+    # Another late report can start an escape, so every report is logged as it is during one.
+    record = structs.replace(retirement.record, is_escaped=True)
+    collar = CollarState(record, owned_since=retirement.retired_at)
+    collar.update_record(record)
+    collar.observation.position = retirement.position
+    order = collar.order
+
+    # The age of the last contact's timestamp is a delay or a slow clock. An equal age shows the latter.
+    earliest_time = uplink.received_at + order.clock_offset_s
+    latest_time = earliest_time + (record.last_seen_at - order.reported_at if order.reported_at else 0)
+    sent_at = latest_time if abs(now - latest_time) <= MAX_WEBHOOK_LATENCY_S else earliest_time
+    # After its retirement, a collar that leaves its fence is being carried away.
+    if earliest_time <= retirement.pruned_until or sent_at > retirement.retired_at:
+        return []
+
+    if order.accept_uplink(uplink, retirement.retired_at) is None:
+        observe_earlier_report(collar, uplink, report, retirement.retired_at)
+    else:
+        observe_latest_report(collar, uplink, report, sent_at)
+    entries = list(collar.observation.unsaved_reports)
+    if latest_time > retirement.retired_at:
+        entries = [structs.replace(each, is_time_estimated=True) for each in entries]
+    return [*order.possible_returns, *entries] if entries else []
