@@ -121,6 +121,21 @@ async def test_second_restore_continues_above_the_versions_of_its_backup(
     assert await ranch.list_pending(BULL_1) == [(edit.version, FENCE_B)]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A restore cannot know the lost versions above the ceiling."
+)
+async def test_second_restore_continues_above_the_versions_of_a_lost_database(
+    open_database, create_database, ranch, backup_path
+):
+    await restore_backup(ranch.database, backup_path, replace=True, fleet_key=FLEET_KEY)
+    # The ceiling needs 400 s to pass these versions.
+    moves = [await ranch.save("cows", FENCE_C, activate_at=START + hour * HOUR) for hour in range(1, 101)]
+    ranch = RanchDriver(open_database(create_database()), ranch.id)
+    await restore_backup(ranch.database, backup_path, replace=False, fleet_key=FLEET_KEY)
+    edit = await ranch.save("cows", FENCE_B)
+    assert edit.version > moves[-1].version
+
+
 def test_backup_fails_if_only_its_last_encrypted_block_is_refused(tmp_path):
     limits = resource.getrlimit(resource.RLIMIT_FSIZE)
     resource.setrlimit(resource.RLIMIT_FSIZE, (2**16 + 1024, limits[1]))
