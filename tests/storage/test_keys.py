@@ -15,6 +15,7 @@ from cuesta.storage.maintenance.upgrade import migrate
 from cuesta.storage.people.access_changes import revoke_token
 from cuesta.storage.people.invitations import accept_invitation
 from cuesta.storage.people.tokens import NewToken, find_tokens, save_token
+from tests.support.fences import create_paddock
 from tests.support.storage import COW_1, FENCE_A, FLEET_KEY
 
 OTHER_KEY = b"\xff" * 32
@@ -63,6 +64,17 @@ async def test_receipts_identify_the_key_of_data_without_a_fingerprint(
     remove_encryption(path)
     with pytest.raises(CommandError, match="CUESTA_FLEET_KEY is not the fleet key"):
         await asyncio.to_thread(restore_database, path, url, fleet_key=OTHER_KEY.hex())
+
+
+async def test_a_receipt_with_a_handover_identifies_the_key(database, ranch):
+    for index in range(2):
+        await ranch.save("cows", create_paddock(index))
+        await ranch.acknowledge(COW_1)
+    assert await database.fetch("SELECT FROM receipts WHERE has_handover")
+    with pytest.raises(FleetKeyError):
+        await register_keys(database, OTHER_KEY, "refused")
+    await register_keys(database, FLEET_KEY, "public")
+    assert await list_public_keys(database) == ["public"]
 
 
 async def test_restore_refuses_the_backup_of_another_fleet_than_the_nodes(

@@ -3,10 +3,10 @@
 import hmac
 
 from cuesta.deploy.encryption import derive_backup_recipient
-from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.tags import ReceiptKind, derive_collar_key, verify_receipt_tag
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, Connection, Database
 from cuesta.storage.errors import BackupError, SchemaError
+from cuesta.storage.plans.versions import fetch_assignments
 
 SAMPLED_COLLAR_COUNT = 100
 
@@ -77,19 +77,19 @@ async def _matches_receipts(connection: Connection, fleet_key: bytes) -> bool:
     """One valid tag suffices, because other collars may have had a key of their own at the time."""
     rows = await connection.fetch(
         """
-        SELECT c.dev_eui, r.kind, r.tag, r.version, e.fence, v.activate_at
+        SELECT c.dev_eui, r.kind, r.tag, r.ranch_id, r.version
         FROM collars c, LATERAL (
             SELECT * FROM receipts WHERE dev_eui = c.dev_eui ORDER BY version DESC LIMIT 1
         ) r
-        JOIN versions v USING (ranch_id, version) JOIN edits e USING (edit_id)
+        JOIN versions v USING (ranch_id, version)
         WHERE c.key IS NULL LIMIT $1
         """,
         SAMPLED_COLLAR_COUNT,
     )
-    for dev_eui, kind, tag, version, fence, activate_at in rows:
-        assignment = Assignment(version, Fence.from_bytes(fence), activate_at)
-        if verify_receipt_tag(
-            ReceiptKind(kind), derive_collar_key(fleet_key, dev_eui), dev_eui, assignment, tag
-        ):
+    assignments = await fetch_assignments(connection, {(row["ranch_id"], row["version"]) for row in rows})
+    for dev_eui, kind, tag, ranch_id, version in rows:
+        key = derive_collar_key(fleet_key, dev_eui)
+        forms = assignments[ranch_id, version].list_forms()
+        if any(verify_receipt_tag(ReceiptKind(kind), key, dev_eui, form, tag) for form in forms):
             return True
     return not rows
