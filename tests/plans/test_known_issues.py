@@ -1,0 +1,103 @@
+"""Known issues of plans, handovers and containment, as strict expected failures."""
+
+import pytest
+from msgspec import structs
+
+from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
+from cuesta.protocol.report import Containment, decode_report, encode_report
+from tests.plans.test_clock_corrections import correct_clock
+from tests.reproductions.support.violations import IS_CONTROL, ViolationError, mark_open_bug
+from tests.support.api import HERD_ID
+from tests.support.live_herd import CENTERS, create_live_herd
+
+
+@mark_open_bug()
+async def test_released_firmware_gets_a_handover_if_only_an_open_fence_joins_the_new_one(server):
+    """P6: joining fences have a handover. B joins both the open fence A and the cancelled move to C."""
+    async with create_live_herd(
+        server, structs.replace(REFERENCE_CAPABILITIES, corrections=IS_CONTROL)
+    ) as herd:
+        herd.move_animals(None)  # No report shows which fence contains the animal.
+        await herd.farmer.move("C", day=1)
+        await herd.deliver(herd.collars[:1], round_count=6)
+        await herd.farmer.move("West", scheduled_moves="cancel")
+        await herd.deliver(herd.collars[:1], round_count=6)
+        assert herd.list_enforced()[0] == "West+A"
+        edit = await herd.farmer.move("B")
+        await herd.deliver(herd.collars[:1], round_count=6)
+        assert herd.collars[0].flash.active.version == edit["version"]
+        enforced = herd.list_enforced()[0]
+    if enforced is None:
+        raise ViolationError("the collar got no handover and enforces no fence")
+    assert enforced in ("B+A", "B+West+A")
+
+
+@mark_open_bug()
+async def test_a_report_that_was_altered_without_the_collar_key_ends_no_escape(server, monkeypatch):
+    """docs/reference/time.md#escapes: an escape is shown until the collar reports the return."""
+    async with create_live_herd(server, REFERENCE_CAPABILITIES) as herd:
+        collar = herd.collars[0]
+        herd.move_animals("C", [collar])
+        await herd.deliver([collar])
+        assert (await herd.farmer.get_herd())["escaped_count"] == 1
+        report = decode_report(collar.build_report(CENTERS["C"], 90))
+        if not IS_CONTROL:
+            report = structs.replace(
+                report, active=structs.replace(report.active, containment=Containment.CONTAINED)
+            )
+        monkeypatch.setattr(type(collar), "build_report", lambda *_: encode_report(report))
+        await herd.send_uplink(collar)
+        escaped_count = (await herd.farmer.get_herd())["escaped_count"]
+    if escaped_count == 0:
+        raise ViolationError("a report with an altered containment field set escaped_count to 0")
+
+
+@mark_open_bug()
+async def test_an_empty_plan_drops_the_moves_that_a_release_has_suspended(farmer):
+    """docs/reference/plans.md#the-whole-plan: a plan replaces all pending moves."""
+    await farmer.move("B", day=1)
+    if IS_CONTROL:
+        await farmer.send("PUT", f"/herds/{HERD_ID}/plan", {"moves": []})
+    await farmer.post("/release")
+    await farmer.send("PUT", f"/herds/{HERD_ID}/plan", {"moves": []})
+    await farmer.post("/release/undo")
+    if "B" in (plan := await farmer.get_herd_plan()):
+        raise ViolationError(f"the plan is {plan} after the move to B was removed")
+    assert plan == ["A"]
+
+
+@mark_open_bug()
+async def test_a_pen_lasts_through_a_change_to_a_fenced_herd_during_a_release(farmer, collars):
+    """docs/reference/plans.md#pens: a pen lasts through changes of herd."""
+    await farmer.post("/herds", {"id": "cows", "dev_euis": collars[2:]})
+    await farmer.move("Pen", collars[:1])
+    await farmer.post("/release")
+    await farmer.move("B", "cows")
+    if not IS_CONTROL:
+        await farmer.send("PATCH", f"/collars/{collars[0]}", {"herd_id": "cows"})
+    await farmer.post("/release/undo")
+    enforced, *others = await farmer.deliver()
+    assert others == ["A", "B"]
+    if enforced != "Pen":
+        raise ViolationError(f"the penned collar enforces {enforced} after the release was undone")
+
+
+@mark_open_bug()
+@pytest.mark.parametrize("change", ["due_move", "new_herd"])
+async def test_a_move_can_be_scheduled_before_the_time_of_a_clock_that_was_ahead(farmer, collars, change):
+    """P6: once the clock is correct, a move takes effect at its time."""
+    if change == "due_move":
+        await farmer.move("B", day=3)
+    farmer.set_day(0.5 if IS_CONTROL else 4)
+    if change == "new_herd":
+        await farmer.post("/herds", {"id": "calves", "dev_euis": collars[:1]})
+    await farmer.get_herd()
+    await correct_clock(farmer, 0.5, was_clock_ahead=change == "due_move")
+    fields = {"herd_id": HERD_ID, "paddock_id": "C", "scheduled_moves": "keep"}
+    reply = await farmer.ranch.send_request(
+        "POST", "/edits", fields | {"activate_at": farmer.get_time(1).isoformat()}
+    )
+    if reply.status == 422 and "past" in reply.text:
+        raise ViolationError(f"a move in 12 hours was refused: {reply.json['detail']}")
+    assert reply.status == 201, reply.text
+    assert (await farmer.get_herd_plan())[1] == "C"
