@@ -23,7 +23,10 @@ The broker's command topic was not used: it is optional, so the bound must hold 
 Seed 44 of the downlink simulation then reported an uncharged frame that was in fact charged. The items of one series had equal charges, and the checker removed the wrong one.
 Each item's charge now ends an hour after its own expiry, like any other item's.
 
-**Cost.** One full gateway delays every collar that it hears. A short fragment at SF10 or slower costs a counter read and a log read, and a faster one keeps its extra charge.
+A reviewer showed that a neighbour's full gateway, which heard the collars at -19 dB, then held back their release. Once a `txack` shows that a gateway serves the ranch,
+those that ChirpStack must rank below it are exempt (`test_a_full_gateway_stops_no_fragment_that_a_known_sender_must_take`).
+
+**Cost.** Until a node has such a `txack`, one full gateway delays every collar that it hears. A short fragment at SF10 or slower costs a counter read and a log read, and a faster one keeps its extra charge.
 
 **Tests.** The last ten of `tests/reconciler/test_other_downlinks.py`, and `test_tts_check_reports_a_webhook_that_the_nodes_cannot_use`.
 `test_backend_keeps_the_duty_cycle_where_the_network_does_not` keeps its limits, but now supplies the frame log. Without one, its thirteenth frame could make 36.3 s.

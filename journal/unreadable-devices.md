@@ -19,4 +19,7 @@ other failed read, stay charged in full.
 unconditionally. P7 then needs those answers to stay within half of the allowance, against the 4.5% that it assumes of an application without the webhook.
 The sum is not durable, because the caps of successive owners would add up and block the gateway again.
 
-**Tests.** `test_a_device_that_the_key_cannot_read_leaves_airtime_for_fragments` and `test_unreadable_devices_fill_an_allowance_only_if_the_statistics_agree`.
+**Correction.** A reviewer showed 45.0 s of 36 s after an ordinary edit, on a gateway without statistics. The cap now applies there only while a collar awaits an emergency release.
+The fragments of that time can still exceed the limit. At other times they wait for statistics.
+
+**Tests.** `test_a_device_that_the_key_cannot_read_leaves_airtime_only_for_a_release` and `test_unreadable_devices_fill_an_allowance_only_if_the_statistics_agree`.

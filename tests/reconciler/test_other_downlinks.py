@@ -176,14 +176,27 @@ def test_a_jump_of_the_frame_counter_covers_at_most_an_hour_of_uplinks(driver):
     assert driver.count_charged_frames() == 2
 
 
-def test_a_device_that_the_key_cannot_read_leaves_airtime_for_fragments():
-    driver = Driver(Assignment(1, create_paddock(1)))
+@pytest.mark.parametrize("is_release", [False, True])
+def test_a_device_that_the_key_cannot_read_leaves_airtime_only_for_a_release(is_release):
+    driver = Driver(Assignment(1, NO_FENCE if is_release else create_paddock(1), urgent=True))
     sensor = driver.add_collar()
     for _ in range(14):
         driver.downlinks.record_uplink(driver.build_uplink(sensor, spreading_factor=12), driver.now)
         driver.downlinks.record_denied_read(sensor.dev_eui, driver.now + 7)
-    assert 6 < driver.count_charged_frames() < 7
-    assert driver.send_uplink()
+    assert bool(driver.send_uplink()) == is_release
+
+
+@pytest.mark.parametrize(("antenna_snr_db", "is_sent"), [(-3, True), (-24, False)])
+def test_a_full_gateway_stops_no_fragment_that_a_known_sender_must_take(antenna_snr_db, is_sent):
+    driver = Driver(Assignment(1, create_paddock(1)))
+    driver.report_sent(0, has_foreign_id=True)
+    driver.gateways["far"].get_account(driver.account.sub_band).others.add_charge(driver.now + 3600, 36)
+    receptions = [
+        Reception("near", -114, -2),
+        Reception("near", -115, antenna_snr_db),
+        Reception("far", -124, -12),
+    ]
+    assert bool(driver.send_uplink(receptions=receptions)) == is_sent
 
 
 def test_a_full_gateway_stops_a_fragment_although_the_server_should_prefer_another():

@@ -259,7 +259,7 @@ async def test_the_frame_log_frees_the_airtime_that_the_statistics_do_not(
 
 @pytest.mark.parametrize(
     ("hour", "expected_count"),
-    [(GatewayHour(1800, 0, 0, {}, {}), 46), (build_sf7_hour(0), 46), (build_sf7_hour(300), 0)],
+    [(GatewayHour(1800, 0, 0, {}, {}), 0), (build_sf7_hour(0), 46), (build_sf7_hour(300), 0)],
 )
 async def test_unreadable_devices_fill_an_allowance_only_if_the_statistics_agree(
     database, hour, expected_count

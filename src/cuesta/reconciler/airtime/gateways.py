@@ -168,6 +168,7 @@ class RanchGateways(dict[str, GatewayLink]):
 
     def __init__(self, table: GatewayTable) -> None:
         self.table = table
+        self.sender_ids: set[str] = set()  # A sent event has shown that these gateways serve the ranch.
         self.heard_count = 0  # This counts the links with an uplink that this node has handled.
         # This has the latest time of use of each account that must be reported to the other nodes.
         self.account_use_times: dict[AirtimeAccount, float] = {}

@@ -27,6 +27,7 @@ RESERVE_FRACTION = 0.045
 # the node has spent.
 MIN_LEASE_FRACTION, MAX_LEASE_FRACTION = 0.02, 0.15
 # Unless the gateway's statistics suggest more, the answers to unreadable devices take at most this fraction.
+# Without statistics, that applies only during an emergency release.
 MAX_UNREADABLE_FRACTION = 0.5
 MAX_ITEM_LIFETIME_S = 700.0  # This spans two idle intervals with their jitter.
 # This covers the time from the last read of a queue to the end of the frame, with any RX1 delay.
@@ -87,6 +88,7 @@ class AirtimeAccount:
         self.unread = Charges()
         self.unreadable = Charges()  # These are like `unread`, for devices whose counters cannot be read.
         self._disproved_s = inf  # The statistics rule out this much of `unreadable`. It is inf without any.
+        self.release_needed_at = -inf
         self.needs_statistics = False  # They would correct `_disproved_s`.
         self.needs_measurement = False
         self._measured: MeasuredAirtime | None = None
@@ -109,7 +111,8 @@ class AirtimeAccount:
         used_s = get_total_s(self.own, now) + get_total_s(self.others, now) + get_total_s(self.unread, now)
         if unreadable_s := get_total_s(self.unreadable, now):
             assumed_s = max(MAX_UNREADABLE_FRACTION * self._limit_s, unreadable_s - self._disproved_s)
-            used_s += min(unreadable_s, assumed_s)
+            is_capped = self._disproved_s < inf or now < self.release_needed_at + _REPORT_INTERVAL_S
+            used_s += min(unreadable_s, assumed_s) if is_capped else unreadable_s
         return used_s
 
     def charge_frames(self, sent_at: float, airtime_s: float) -> None:

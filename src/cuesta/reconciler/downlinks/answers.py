@@ -20,7 +20,7 @@ from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.machine import Downlink, FragmentKey, Signal
 from cuesta.reconciler.downlinks.sent_events import SENT_EVENT_TIMEOUT_S
 from cuesta.reconciler.downlinks.tracker import DownlinkQueue, DownlinkTracker
-from cuesta.reconciler.links.routes import Route, list_possible_senders
+from cuesta.reconciler.links.routes import Route, compute_min_sender_snr_db, list_possible_senders
 from cuesta.reconciler.links.windows import Window, compute_charge_s, list_slowest_windows, list_windows
 from cuesta.reconciler.scheduling.expected_uplinks import IDLE_INTERVAL_S, INTERVAL_JITTER
 from cuesta.reconciler.settings import DeliverySettings
@@ -60,12 +60,20 @@ class Answers:
     def request_leases(self, collar: CollarState, now: float) -> None:
         """Mark the accounts for an answer to `collar` as used, so that they are leased before its uplink."""
         gateways = self._gateways
+        self.record_release(collar, now)
         for reception in collar.receptions if gateways.table.is_leased else ():
             for window in list_slowest_windows(self._settings):
                 account = gateways.use_account(gateways.table[reception.gateway_id], window.sub_band, now)
                 # The smallest lease, like the reserve, is less than one slow fragment.
                 airtime_s = compute_downlink_airtime_s(MAX_FRAGMENT_BYTES, DataRate(collar.spreading_factor))
                 account.unpaid_airtime_s = max(account.unpaid_airtime_s, airtime_s)
+
+    def record_release(self, collar: CollarState, now: float) -> None:
+        """Tell the accounts of its gateways if `collar` awaits the urgent removal of its fence."""
+        if any(each.urgent and not each.fence.rings for each in collar.record.assignments[:1]):
+            for reception in collar.receptions:
+                for account in self._gateways.table[reception.gateway_id].accounts.values():
+                    account.release_needed_at = now
 
     def add_downlink(self, answer: Answer, payload: bytes, fragment: FragmentKey | None = None) -> bool:
         """Return False if `payload` must not be enqueued, because it could exceed a duty cycle."""
@@ -83,7 +91,10 @@ class Answers:
         if must_enforce:
             can_expire = self._settings.profile.can_expire_items
             downlink.set_lifetime(self._lifetime_s if can_expire else MAX_ITEM_LIFETIME_S)
-            reservation.airtimes_s = self._bound_airtimes(answer.collar, len(payload), not can_expire)
+            min_snr_db = compute_min_sender_snr_db(answer.uplink, self._gateways.sender_ids)
+            reservation.airtimes_s = self._bound_airtimes(
+                answer.collar, len(payload), not can_expire, min_snr_db
+            )
             reservation.covers_later_uplinks = not can_expire
             reservation.charged_until = downlink.write_deadline + FRAME_CHARGE_DURATION_S
             if not reservation.fits_accounts(downlink.decided_at):
@@ -134,12 +145,16 @@ class Answers:
             queue.advance_frame_counter = answer.uplink.frame_counter + 1
 
     def _bound_airtimes(
-        self, collar: CollarState, payload_bytes: int, covers_later_uplinks: bool
+        self, collar: CollarState, payload_bytes: int, covers_later_uplinks: bool, min_snr_db: float = -inf
     ) -> dict[AirtimeAccount, float]:
         """Return the most airtime that one frame to `collar` can take from each account."""
         settings, table = self._settings, self._gateways.table
         windows = list_windows(settings, collar.frequency_hz, collar.spreading_factor, collar.bandwidth_hz)
-        gateways = [table[each.gateway_id] for each in list_possible_senders(collar.receptions)]
+        gateways = [
+            table[each.gateway_id]
+            for each in list_possible_senders(collar.receptions)
+            if each.snr_db >= min_snr_db
+        ]
         if covers_later_uplinks or self._has_separate_copies:
             gateways += [each for gateway in gateways for each in gateway.neighbours]
         airtimes_s = {}

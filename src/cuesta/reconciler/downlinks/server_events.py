@@ -43,6 +43,8 @@ class ServerEvents:
     def record_sent(self, collar: CollarState, event: DownlinkSent, now: float) -> bool:
         """Return whether `event` is that of a downlink of this node."""
         self._sent_events.are_enabled = True
+        if event.gateway_id:
+            self._gateways.sender_ids.add(event.gateway_id)
         if not event.is_own(PORT):
             # Where the backend keeps the duty cycle, OtherDownlinks charges the frame.
             if not self._settings.must_enforce_duty_cycle:

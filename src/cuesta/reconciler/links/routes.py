@@ -8,9 +8,10 @@ an item that is enqueued too late for RX1, which lets distant gateways share a h
 (journal/selecting-rx2.md).
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
+from math import inf
 
-from cuesta.lorawan.events import PathRank, Reception
+from cuesta.lorawan.events import PathRank, Reception, Uplink
 from cuesta.lorawan.sensitivity import REQUIRED_SNR_DB
 from cuesta.reconciler.airtime.gateways import RanchGateways
 from cuesta.reconciler.airtime.reservation import Transmission
@@ -51,6 +52,20 @@ def list_possible_senders(receptions: Sequence[Reception]) -> list[Reception]:
     No webhook shows that ChirpStack skips another tenant's private gateway, for example.
     """
     return [reception for reception in receptions if reception.rank is not PathRank.NEVER]
+
+
+def compute_min_sender_snr_db(uplink: Uplink, sender_ids: Collection[str]) -> float:
+    """Return the SNR below which ChirpStack is certain to prefer one of `sender_ids`, which it does not skip.
+
+    It averages a gateway's antennas, so the worst one is a lower bound.
+    """
+    worst_snrs_db = [
+        min(other.snr_db for other in uplink.receptions if other.gateway_id == each.gateway_id)
+        for each in uplink.receptions
+        if each.gateway_id in sender_ids
+    ]
+    preferred_snr_db = REQUIRED_SNR_DB[uplink.spreading_factor] + _PREFERRED_MARGIN_DB
+    return min(preferred_snr_db, max(worst_snrs_db, default=-inf))
 
 
 class Router:

@@ -143,6 +143,7 @@ class Dispatcher:
     def offer_fragment(
         self, delivery: Delivery, uplink: Uplink, receptions: Sequence[Reception], arrived_at: float
     ) -> WaitingReason:
+        self.answers.record_release(delivery.collar, delivery.collar.uplink_at)
         answer = self._prepare_answer(delivery.collar, uplink, receptions, arrived_at)
         if answer.windows:
             self.limit_payload(delivery, answer.windows)
