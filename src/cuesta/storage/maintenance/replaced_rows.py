@@ -4,6 +4,9 @@ from typing import NamedTuple
 
 from cuesta.storage.connection.database import Connection
 
+# A row that an earlier restore has suspended is only as recent as that restore's backup.
+IS_UNSUSPENDED = "replaced.is_suspended IS NOT TRUE"
+
 
 class ReplacedRows(NamedTuple):
     content: str = "[]"  # This is a JSON array. The rows of an earlier schema lack some columns.

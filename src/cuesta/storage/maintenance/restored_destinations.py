@@ -4,12 +4,13 @@ A destination keeps the settings that it had in the replaced database. Any other
 stays where it is, and retains the later events, until the operator reinstates or removes it.
 """
 
+import json
 from collections.abc import Sequence
 from typing import NamedTuple
 
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import NotFoundError
-from cuesta.storage.maintenance.replaced_rows import NO_ROWS, ReplacedRows
+from cuesta.storage.maintenance.replaced_rows import IS_UNSUSPENDED, NO_ROWS, ReplacedRows
 from cuesta.storage.notifications.entitlement import HAS_ACCESS, IS_WITHHELD
 from cuesta.storage.notifications.recipients import add_placeholders, delete_unused_recipients
 
@@ -28,9 +29,17 @@ class StoppedDestination(NamedTuple):
 
 
 async def suspend_unknown_destinations(connection: Connection, replaced: ReplacedRows = NO_ROWS) -> None:
+    # The rows of release 0.2.0, which have no person, lack the event types that later migrations add.
+    rows = json.loads(replaced.content)
+    for row in rows:
+        if "person_id" not in row:
+            del row["event_types"]
+    replaced = replaced._replace(content=json.dumps(rows))
     await connection.execute(
         f"UPDATE destinations SET is_suspended = true WHERE url IS NOT NULL AND {_QUALIFIED_ID} <> ALL ($1)",
-        await replaced.merge_into_table(connection, "destinations", ["ranch_id", "destination_id"]),
+        await replaced.merge_into_table(
+            connection, "destinations", ["ranch_id", "destination_id"], IS_UNSUSPENDED
+        ),
     )
     await delete_unused_recipients(connection)
     await add_placeholders(connection)

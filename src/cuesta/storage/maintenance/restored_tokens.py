@@ -9,15 +9,13 @@ from typing import NamedTuple
 
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import NotFoundError
-from cuesta.storage.maintenance.replaced_rows import NO_ROWS, ReplacedRows
+from cuesta.storage.maintenance.replaced_rows import IS_UNSUSPENDED, NO_ROWS, ReplacedRows
 from cuesta.storage.people.access_changes import list_exposed_token_ids, revoke_with_descendants
 from cuesta.storage.people.tokens import TOKEN_COLUMNS, TokenRecord, lock_tokens, log_token_changes
 
 # The replaced database can come from an earlier backup, and lack this one's revocation or acceptance.
-_IS_REPLACED_ROW_CURRENT = """(restored.revoked_at IS NULL OR restored.is_suspended) AND (
-    restored.token_hash IS NULL OR replaced.token_hash IS NOT NULL
-    OR (replaced.revoked_at IS NOT NULL AND replaced.is_suspended IS NOT TRUE)
-)"""
+_IS_REPLACED_ROW_CURRENT = f"""{IS_UNSUSPENDED} AND (restored.revoked_at IS NULL OR restored.is_suspended)
+    AND (restored.token_hash IS NULL OR replaced.token_hash IS NOT NULL OR replaced.revoked_at IS NOT NULL)"""
 
 
 class SuspendedToken(NamedTuple):
