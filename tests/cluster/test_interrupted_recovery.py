@@ -28,11 +28,12 @@ async def execute_statements(node, *statements):
             await connection.execute(statement)
 
 
-async def kill_after_unreplicated_commit(primary, statement):
+async def kill_after_unreplicated_commit(primary, statement, delay_s=0):
     async with connect_database(primary.superuser_url) as connection:
         for wal_sender in await connection.fetch("SELECT pid FROM pg_stat_replication"):
             os.kill(wal_sender["pid"], signal.SIGSTOP)
         await connection.execute(f"SET synchronous_commit = local; {statement}")
+        await asyncio.sleep(delay_s)
         await primary.kill()
 
 
@@ -95,6 +96,16 @@ async def test_interrupted_rewind_leaves_no_mixed_data(store, written_bytes):
         await node.start()
         await assert_ballast_is_whole(store, node)
         assert not await writer.find_lost_rows()
+
+
+async def test_a_standby_is_promoted_although_it_lacks_much_unconfirmed_wal(store):
+    primary = store.database.nodes[await store.database.find_primary()]
+    async with RowWriter(store.database) as writer:
+        # Patroni publishes the primary's WAL position every second.
+        await kill_after_unreplicated_commit(primary, CREATE_BALLAST, delay_s=3)
+        await writer.wait_for_commits()
+        assert not await writer.find_lost_rows()
+    await primary.start()
 
 
 @pytest.mark.parametrize("disk", ["current", "old"])

@@ -5,6 +5,7 @@ import asyncio
 from cuesta.deploy.probes import create_client
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 from cuesta.deploy.recovery.interrupted_bootstrap import release_bootstrap_lock_forever
+from cuesta.deploy.recovery.lag_limit import remove_lag_limit_forever
 from cuesta.deploy.recovery.lease_expiry import expire_leases_forever
 from cuesta.deploy.recovery.stalled_primary import replace_stalled_primary_forever
 from cuesta.deploy.recovery.standby_repair import repair_standby_forever
@@ -16,6 +17,7 @@ RECOVERY_TASKS = (
     replace_stalled_primary_forever,
     report_disk_position_forever,
     release_bootstrap_lock_forever,
+    remove_lag_limit_forever,
 )
 
 
