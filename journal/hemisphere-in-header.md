@@ -16,8 +16,9 @@ or letter keeps that.
 ## Wrong guess
 
 The first fix was one regular expression, which read the plural of `Latitude (degrees)` as south. That was worse than
-the bug, and an independent tester found it at once (`test_degrees_header_read_as_south.py`). The header is now split
-into whole words.
+the bug, and an independent tester found it at once (`test_degrees_header_read_as_south.py`).
+The second fix listed the words that explain signs, and misread `(G.P.S.)` (`test_header_remark_mirrors_map.py`). A
+header now gives a sign only if it has nothing but the hemisphere and known units.
 
 ## Cost
 

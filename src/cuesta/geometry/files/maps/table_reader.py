@@ -31,8 +31,8 @@ LAYOUT = TableLayout(
 HEMISPHERES_BY_AXIS = {"longitude": ("E", "W"), "latitude": ("N", "S")}
 # A lower-case "o" is a typed degree sign, so single letters count only as capitals.
 _NEGATIVE_WORDS = {"longitude": {"W", "w", "O", "west", "oeste"}, "latitude": {"S", "south", "sur"}}
-# With one of these, as in "(E/W)" or "(west negative)", a header explains the signs instead of giving one.
-_SIGN_WORDS = {"E", "N", "east", "este", "north", "norte", "negative", "negativo", "negativa", "minus", "-"}
+# With any other word or symbol, as in "(E/W)" or "(S<0)", a header does not give one sign to all values.
+_UNIT_WORDS = {"deg", "degrees", "grados", "decimal", "decimales", "dd", "wgs84"}
 
 # An angle is below 1,000, so a comma in it can only be a decimal separator. O is west in Spanish.
 _ANGLE_SPELLINGS = str.maketrans(",\N{MINUS SIGN}O", ".-W")
@@ -117,9 +117,9 @@ def _parse_corner(row: Row) -> Position:
 def _get_header_sign(row: Row, axis: str) -> str:
     """Return the sign that a header such as "Longitude (°W)" gives to unsigned values."""
     unit = row.header[row.column_indices[axis]].partition("(")[2]
-    words = {word.lower() if word[1:] else word for word in re.findall("[A-Za-z]+|-", unit)}
-    is_sexagesimal = "M" in words  # In "(D M S)", S means seconds.
-    return "-" if words & _NEGATIVE_WORDS[axis] and not (words & _SIGN_WORDS or is_sexagesimal) else ""
+    words = {word.lower() if word[1:] else word for word in re.findall(r"[^\s°º,.()]+", unit)}
+    words -= _UNIT_WORDS
+    return "-" if words and words <= _NEGATIVE_WORDS[axis] else ""
 
 
 def _parse_angle(text: str, axis: str, default_sign: str) -> float:
