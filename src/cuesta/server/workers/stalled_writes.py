@@ -26,8 +26,9 @@ async def refuse_stalled_write(scope: Scope, running_duration_s: float, paused_h
         forwarded_age_s = abs(time.time() - float(forwarded_at))
     except ValueError:
         return  # The API refuses an invalid Attempt-Time.
-    if scope["path"].endswith("/release"):  # It must not depend on its client's clock.
-        age_s = min(age_s, forwarded_age_s)
+    if scope["path"].endswith("/release"):
+        if b"attempt-time" not in headers:  # A resumed load balancer stamps an old request as new.
+            age_s = forwarded_age_s
     elif load_balancer and age_s > MAX_TRANSIT_TIME_S:
         read_at = time.monotonic()
         resumed_at = await paused_hosts.find_resumption_time(load_balancer.rpartition(":")[0])
