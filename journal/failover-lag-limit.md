@@ -23,3 +23,4 @@ Each host reads etcd once more every minute.
 ## Tests
 
 `test_a_standby_is_promoted_although_it_lacks_much_unconfirmed_wal`, which waits until the position is published.
+Its first version passed without the fix, because two standbys replace a primary without Patroni's election.

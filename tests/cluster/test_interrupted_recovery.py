@@ -58,6 +58,13 @@ async def start_and_kill_during(node, program, written_bytes):
     await node.kill()
 
 
+async def wait_until_promoted(successor):
+    await wait_until(
+        "the successor is promoted",
+        lambda: query_condition(successor.superuser_url, "SELECT NOT pg_is_in_recovery()"),
+    )
+
+
 async def assert_ballast_is_whole(store, node):
     await store.database.wait_until_healthy()
     count_query = "SELECT count(*) FROM ballast WHERE text LIKE 'x%'"
@@ -99,13 +106,17 @@ async def test_interrupted_rewind_leaves_no_mixed_data(store, written_bytes):
 
 
 async def test_a_standby_is_promoted_although_it_lacks_much_unconfirmed_wal(store):
-    primary = store.database.nodes[await store.database.find_primary()]
-    async with RowWriter(store.database) as writer:
+    database = store.database
+    primary, successor, other = (database.nodes[index] for index in await find_roles(database))
+    async with RowWriter(database) as writer:
+        await other.kill()  # Two standbys would replace the primary without Patroni's election.
+        await writer.wait_for_commits()
         # Patroni publishes the primary's WAL position every second.
         await kill_after_unreplicated_commit(primary, CREATE_BALLAST, delay_s=3)
+        await wait_until_promoted(successor)
+        await run_concurrently(node.start() for node in (primary, other))
         await writer.wait_for_commits()
         assert not await writer.find_lost_rows()
-    await primary.start()
 
 
 @pytest.mark.parametrize("disk", ["current", "old"])
@@ -117,10 +128,7 @@ async def test_power_loss_before_a_former_primary_is_rewound(store, tmp_path, di
         await lagging.kill()
         await writer.wait_for_commits()
         await kill_after_unreplicated_commit(former, f"{CREATE_BALLAST}; CHECKPOINT")
-        await wait_until(
-            "the successor is promoted",
-            lambda: query_condition(successor.superuser_url, "SELECT NOT pg_is_in_recovery()"),
-        )
+        await wait_until_promoted(successor)
         await successor.kill()
         # A standby fetches this file when it connects, before Patroni finds that it has diverged.
         history_path = max(successor.directory.glob("data/pg_wal/*.history"))
