@@ -266,16 +266,6 @@ def test_the_lease_for_a_new_edit_covers_a_slow_fragment():
     assert account.build_report(ranch.now, is_in_use=True).requested_lease_s >= MAC_FRAME_S
 
 
-def test_reported_frames_are_charged_behind_a_server_without_counters():
-    driver = Driver(network_server="tts")
-    driver.send_uplink()
-    driver.handle_event(Join(driver.collar.dev_eui))
-    driver.request_payload(driver.collar, spreading_factor=8)
-    driver.handle_event(DownlinkSent(driver.collar.dev_eui, driver.now + 1, has_foreign_id=True))
-    expected_s = MAC_FRAME_S + compute_downlink_airtime_s(242, DataRate(8))
-    assert driver.account.get_used_s(driver.now) == pytest.approx(expected_s)
-
-
 def test_a_metric_read_with_a_wrong_clock_expires_no_charge(driver):
     driver.reconciler.get_gateway_loads(driver.now + 7200)
     assert driver.count_charged_frames() == 1

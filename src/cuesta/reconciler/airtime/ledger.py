@@ -176,14 +176,23 @@ class AirtimeAccount:
             self.sub_band.min_frequency_hz,
             now,
             self._limit_s,
-            # A node that gives up its lease can stop before it has read the counters.
-            self.own.list_charges(now) + ([] if is_in_use else self.unread.list_charges(now)),
+            self.own.list_charges(now) + ([] if is_in_use else self._list_unread_charges(now)),
             held_lease_s=min(self.lease_s, self._max_lease_s),
             requested_lease_s=self._compute_request_s(now) * is_in_use,
             lease_charged_until=now + LEASE_CHARGE_DURATION_S,
             is_leased=self._max_lease_s > 0,
             measured=self._measured,
         )
+
+    def _list_unread_charges(self, now: float) -> list[Charge]:
+        """Return what a node that gives up its lease saves, as it can stop before it has read the counters.
+
+        No successor can refund these, so they leave half of the free airtime, which a release may need.
+        """
+        charges = self.unread.list_charges(now)
+        unread_s = sum_charges(charges, now)
+        saved_s = min(unread_s, (self.get_free_s(now) + unread_s) / 2)
+        return [(expires_at, each_s * saved_s / unread_s) for expires_at, each_s in charges if saved_s > 0]
 
     def apply_grant(self, report: AirtimeReport, grant: AirtimeGrant) -> None:
         """Apply `grant`. The airtime that the lease has paid since `report` was built stays deducted."""

@@ -4,8 +4,6 @@ No event reports a frame without a payload, such as a MAC command, but each adva
 counter. So an uplink counts as answered by one until the counter has been read, after its receive windows. If
 the counter shows a frame, the device's frame log gives its gateway and length. A frame that the log lacks is
 charged to every gateway that may have sent it (journal/unreported-downlinks.md).
-
-A server without readable counters has only its sent and join events charged, at their worst.
 """
 
 from collections import deque
@@ -113,7 +111,7 @@ class OtherDownlinks:
             device.padded_frames = ()
             device.counters = None if uplink.frame_counter else DownlinkCounters(0, 0)
             device.first_unread_counter = uplink.frame_counter - min(missed_count, _UPLINKS_PER_HOUR)
-            if uplink.frame_counter and self._settings.reads_downlink_counters:
+            if uplink.frame_counter:
                 self.new_dev_euis.append(uplink.dev_eui)
         elif uplink.frame_counter > device.frame_counter + 1:
             device.has_missed_uplinks = True
@@ -126,9 +124,6 @@ class OtherDownlinks:
                 received_at, uplink.received_at, uplink.frame_counter, gateways, windows, reservation
             )
             device.latest_uplink = unread
-            if not self._settings.reads_downlink_counters:
-                self._charge_joins(device, received_at)
-                return
             unread.add_unread_airtime(1)
             if device.unread_uplinks:
                 _pop_unread_uplinks(device, received_at - FRAME_CHARGE_DURATION_S)
@@ -147,18 +142,14 @@ class OtherDownlinks:
         if isinstance(event, Join):
             device = self._get_device(event.dev_eui)
             device.join_count += 1
-            if self._settings.reads_downlink_counters:
-                self.due_reads.append((now + READ_DELAY_S, event.dev_eui))
-            else:
-                self._charge_joins(device, now)
+            self.due_reads.append((now + READ_DELAY_S, event.dev_eui))
         elif isinstance(event, DownlinkSent):
             self._record_sent(self._get_device(event.dev_eui), event, now, is_charged)
 
     def record_own_frame(self, dev_eui: str, frame: Transmission, payload_bytes: int) -> None:
         """Let the next read refund the MAC commands that the answer to the latest uplink did not have."""
         if (
-            self._settings.reads_downlink_counters
-            and frame.window.data_rate.spreading_factor >= _MIN_LOGGED_SPREADING_FACTOR
+            frame.window.data_rate.spreading_factor >= _MIN_LOGGED_SPREADING_FACTOR
             and frame.airtime_s > frame.window.compute_airtime_s(payload_bytes)
         ):
             device = self._get_device(dev_eui)

@@ -46,8 +46,8 @@ class ServerEvents:
         if event.gateway_id:
             self._gateways.sender_ids.add(event.gateway_id)
         if not event.is_own(PORT):
-            # Where the backend keeps the duty cycle, OtherDownlinks charges the frame.
-            if not self._settings.must_enforce_duty_cycle:
+            # Where counters are read, OtherDownlinks charges the frame. The event omits its length.
+            if not self._settings.reads_downlink_counters:
                 charge_capacity(self._locate_unreserved_frame(collar, event, MAX_FRAGMENT_BYTES, now))
             return False
         queue = self._tracker.get_queue(event.dev_eui)

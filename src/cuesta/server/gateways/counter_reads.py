@@ -49,7 +49,7 @@ class CounterReads:
 
     def record_unknown_device(self, ranch_id: str, event: NetworkEvent) -> None:
         """Account for a device that shares an application with collars, and is not registered."""
-        if not self._settings.must_enforce_duty_cycle:
+        if not self._settings.reads_downlink_counters:
             return
         if ranch_id not in self._ranches.gateways:
             ranch_id = ""
