@@ -18,7 +18,7 @@ from tests.reproductions.support.chirpstack_site import ALLOWANCE_S, Site
 from tests.reproductions.support.clusters import start_cluster
 from tests.reproductions.support.ranches import Animal
 from tests.reproductions.support.shapes import build_polygon
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 class GatewayService(api.GatewayServiceServicer):
@@ -66,7 +66,6 @@ def find_violations(cluster, is_control=IS_CONTROL, variant="no_statistics", ser
     return [summary] if totals_s["fragment"] and sum(totals_s.values()) > ALLOWANCE_S else []
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_other_tenant_answers_exceed_duty_cycle():
     with start_cluster(mock_class=ChirpStackMock) as cluster:
         assert_no_violations(find_violations(cluster))

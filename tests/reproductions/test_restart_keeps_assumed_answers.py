@@ -31,15 +31,12 @@ def get_activation_or_fail(service, request, context):
     return get_activation(service, request, context)
 
 
-DeviceService.GetActivation = get_activation_or_fail
-
-
 def restart_node(cluster):
     os.kill(cluster.read_descriptor()["nodes"][0]["pid"], signal.SIGTERM)
     time.sleep(12)
 
 
-def find_violations(cluster, is_control=IS_CONTROL, restart_node=restart_node):
+def find_violations(cluster, is_control=IS_CONTROL):
     site = Site(cluster, 14)
     fenced_devices, dev_euis = site.devices[:2], {device.dev_eui for device in site.devices}
     for animal in site.ranch.animals[2:]:
@@ -72,6 +69,7 @@ def find_violations(cluster, is_control=IS_CONTROL, restart_node=restart_node):
     return [summary] if fenced_count else []
 
 
-def test_restart_keeps_assumed_answers():
+def test_restart_keeps_assumed_answers(monkeypatch):
+    monkeypatch.setattr(DeviceService, "GetActivation", get_activation_or_fail)
     with start_cluster(mock_class=ChirpStackMock) as cluster:
         assert_no_violations(find_violations(cluster))
