@@ -109,21 +109,22 @@ def test_slot_is_held_for_the_last_collar_of_an_older_edit():
     assert ranch.exchange_frames(straggler, after_s=9.5)
 
 
-def test_backend_keeps_the_duty_cycle_where_the_network_does_not():
+@pytest.mark.parametrize(("has_frame_log", "min_airtime_s"), [(True, 33), (False, 31)])
+def test_backend_keeps_the_duty_cycle_where_the_network_does_not(has_frame_log, min_airtime_s):
     ranch = Ranch(network_server="chirpstack", max_downlinks_per_minute=0)
     downlinks = ranch.reconciler.other_downlinks
     payloads = []
     for _ in range(50):
         collar = ranch.add_collar(NEW)
         payloads.append(payload := ranch.exchange_frames(collar, after_s=4, spreading_factor=12))
-        if payload:  # The frame log shows that the frame had no MAC commands.
+        if payload and has_frame_log:  # The frame log shows that the frame had no MAC commands.
             frame = LoggedDownlink(
                 ranch.now, "near", Channel(868_100_000, DataRate(12)), len(payload), 1, 0, PORT
             )
             read = downlinks.record_counters(collar.dev_eui, DownlinkCounters(1, 0), ranch.now + 7)
             downlinks.charge_frames(read, FrameLog(0, [], [frame]), ranch.now)
     airtime_s = sum(compute_downlink_airtime_s(len(payload), DataRate(12)) for payload in payloads if payload)
-    assert 33 < airtime_s <= 36
+    assert min_airtime_s < airtime_s <= 36
 
 
 @pytest.mark.parametrize("poll_hints", [True, False])
