@@ -2,6 +2,7 @@
 
 import json
 import time
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 import pytest_asyncio
@@ -11,6 +12,7 @@ from cuesta.reconciler.airtime.gateways import GatewayTable, RanchGateways
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.schema.gateways import DelayedHerd, GatewayRequest
 from cuesta.server.gateways.expiry import remove_old_links, remove_unlinked_gateways
+from cuesta.server.gateways.links import GatewayLinks
 from cuesta.server.membership.cells import MAX_CELL_SIZE, assign_cells
 from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.storage.gateways.links import LINK_LIFETIME_S, MAX_LINKS_PER_RANCH
@@ -90,6 +92,21 @@ async def test_a_ranch_keeps_a_limited_number_of_gateways(harness):
         )
 
     await wait_until("the oldest gateways are removed", is_within_limit)
+
+
+async def test_links_that_are_written_after_the_node_has_trimmed_its_own_are_limited(monkeypatch):
+    store = AsyncMock(**{"write_gateway_contacts.return_value": False})
+    for name in ("write_gateway_contacts", "delete_excess_links"):
+        monkeypatch.setattr(f"cuesta.storage.gateways.links.{name}", getattr(store, name))
+    gateways = RanchGateways(GatewayTable(DeliverySettings()))
+    gateways.heard_count = MAX_LINKS_PER_RANCH + 1
+    for index in range(gateways.heard_count):
+        gateways[f"roaming-{index}"].last_seen_at = 1.0
+    remove_old_links(gateways, 2.0)
+    await GatewayLinks(
+        None, Mock(gateways={"loma": gateways}), None, Mock(get_time=lambda _: 2.0)
+    ).write_new_links()
+    assert [name for name, *_ in store.method_calls] == ["write_gateway_contacts", "delete_excess_links"]
 
 
 async def test_a_gateway_expires_unless_a_pending_collar_depends_on_it():

@@ -55,6 +55,10 @@ class GatewayLinks:
                     if link.last_seen_at > max(written_at - _CONTACT_RESOLUTION_S, 0.0)
                 ]
         is_shared = bool(contacts) and await links.write_gateway_contacts(self._database, contacts)
+        # The node can have trimmed its own links before the new ones were written.
+        for ranch_id, (_, heard_count) in writes.items():
+            if has_new_link and heard_count > links.MAX_LINKS_PER_RANCH:
+                await links.delete_excess_links(self._database, ranch_id)
         self._writes |= writes
         if has_new_link and is_shared:
             await self.load_cells()
