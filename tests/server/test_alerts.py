@@ -135,6 +135,11 @@ async def test_alerts_fire_in_a_morning_with_a_dead_gateway(tmp_path):
         await escaped.report_until("readiness", "ready")
         await escaped.report_until("escaped_count", 5, OUTSIDE)
         await unfenced.report_until("readiness", "ready", OUTSIDE)
+        # Every herd was unfenced until it confirmed its move, and a node measures a ranch only every 5 s.
+        await prometheus.wait_for_result('sum(cuesta_unfenced_animals{ranch=~"healthy|escaped"}) == 0')
+        await prometheus.wait_for_result(
+            'absent(ALERTS{alertname="CuestaAnimalsUnfenced", ranch=~"healthy|escaped"})'
+        )
         expected = {
             ("CuestaHerdsDelayed", "dead"),
             ("CuestaAnimalsUnfenced", "dead"),
