@@ -129,6 +129,20 @@ async def test_a_collar_that_never_reports_stops_blocking_its_herd(farmer, colla
     await farmer.cancel(move)
 
 
+async def test_a_collar_that_reports_a_lost_fence_and_dies_stops_blocking_its_herd(farmer, collars, tmp_path):
+    move = await farmer.move("B", day=5)
+    await farmer.deliver()
+    await write_backup(farmer.ranch.database, tmp_path / "backup.zip", FLEET_KEY)
+    await farmer.move("Pen", collars[:1], scheduled_moves="keep")
+    await farmer.deliver()
+    await restore_backup(farmer.ranch.database, tmp_path / "backup.zip", replace=True, fleet_key=FLEET_KEY)
+    farmer.set_day(1)
+    await farmer.deliver()
+    await farmer.cancel(move, refusal="unknown_version")
+    farmer.set_day(2)
+    await farmer.cancel(move)
+
+
 async def test_a_herd_edit_warns_that_it_sends_a_restored_pen_again(farmer, collars, tmp_path):
     await farmer.move("B", day=5)
     await farmer.move("Pen", collars[:1], scheduled_moves="keep")

@@ -19,7 +19,7 @@ from tests.reproductions.support.ranch_actions import send_write
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock, build_rectangle
 from tests.reproductions.support.times import format_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -74,7 +74,6 @@ def find_violations(cluster):
             yield f"{name}: {status} {response['detail']}"
 
 
-@mark_open_bug()
 def test_dead_flagged_collar_blocks_herd():
     with start_cluster_with_clock() as cluster:
         assert_no_violations(find_violations(cluster))

@@ -1,6 +1,8 @@
 import asyncio
+import time
 from datetime import UTC, datetime, timedelta
 
+import pytest
 from typer.testing import CliRunner
 
 from cuesta.cli.main import build_app
@@ -76,6 +78,19 @@ async def test_herd_is_listed_until_its_collars_have_reported(database, database
     async with database.write() as connection:
         await connection.execute("UPDATE installation SET counter_floor = counter_floor - 3600e6")
     assert "These steps remain: airtime." in (await run_guide(database_url, "")).output
+
+
+@pytest.mark.parametrize(("silence_s", "expected_steps"), [(0, "airtime, fences"), (3000, "airtime")])
+async def test_collar_with_a_lost_fence_keeps_the_step_open_only_while_it_reports(
+    database, database_url, ranch, silence_s, expected_steps
+):
+    await finish_archive_restore(database)
+    async with database.write() as connection:
+        await connection.execute("UPDATE installation SET counter_floor = counter_floor - 3600e6")
+    await write_contacts(database, [build_contact(COW_1, time.time() - silence_s, reported_version=7)])
+    result = await run_guide(database_url, "")
+    assert ["north", "cows", "1"] in [line.split()[:3] for line in result.output.splitlines()]
+    assert f"These steps remain: {expected_steps}." in result.output
 
 
 async def test_collars_that_entered_service_after_the_backup_are_listed_and_released(

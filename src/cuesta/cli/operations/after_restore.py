@@ -180,7 +180,9 @@ def _review_destinations(database_url: str) -> bool:
 
 def _review_herds(database_url: str) -> bool:
     if herds := run_operation(database_url, "Reading herds", list_unsettled_herds):
-        print_table(["Ranch", "Herd", "Collars with a lost fence", "Yet to report"], herds)
+        print_table(
+            ["Ranch", "Herd", "Collars with a lost fence", "Yet to report"], [herd[:-1] for herd in herds]
+        )
         print(
             "A collar keeps a fence that was saved after the backup. Ask the farmer of such a herd to save "
             "the fence where the animals are now. Collars normally report within five minutes."
@@ -192,7 +194,7 @@ def _review_herds(database_url: str) -> bool:
         print_table(["Ranch", "Herd", "Collar to register again", "Ear tag"], collars)
     # A dead collar never reports, and must not keep the step open for ever.
     is_waiting = bool(herds or collars) and run_operation(database_url, "Reading herds", is_restore_recent)
-    return not (is_waiting or any(herd.ahead_count for herd in herds))
+    return not (is_waiting or any(herd.needs_fence for herd in herds))
 
 
 def _select_valid_ids(

@@ -15,6 +15,7 @@ class UnsettledHerd(NamedTuple):
     herd_id: str
     ahead_count: int  # This counts the collars that report a version which the restore has lost.
     unreported_count: int  # This counts the collars that have not reported since the restore.
+    needs_fence: bool  # A collar with a lost version still reports, so a farmer's edit would reach it.
 
 
 async def is_restore_recent(database: Database) -> bool:
@@ -33,6 +34,9 @@ async def list_unsettled_herds(database: Database) -> list[UnsettledHerd]:
             groups = [group for plan in status.cohort_plans for group in plan.collar_counts.items()]
             ahead_count = sum(count for facts, count in groups if facts.is_ahead_of_backup)
             unreported_count = sum(count for facts, count in groups if facts.awaits_report)
+            needs_fence = any(facts.is_ahead_of_backup and not facts.is_silent for facts, _ in groups)
             if ahead_count or unreported_count:
-                herds.append(UnsettledHerd(ranch_id, status.herd.herd_id, ahead_count, unreported_count))
+                herds.append(
+                    UnsettledHerd(ranch_id, status.herd.herd_id, ahead_count, unreported_count, needs_fence)
+                )
     return herds

@@ -32,7 +32,7 @@ class _UncertainCollar(NamedTuple):
     """A collar that has reported a lost version, or has yet to report all that it holds."""
 
     restored_version: int  # No farmer has chosen the versions up to this one since the restore.
-    blocks_operations: bool  # This is false for a collar that may never report.
+    blocks_operations: bool  # This is false for a collar that may never report again.
 
 
 async def protect_lost_versions(
@@ -117,6 +117,6 @@ async def _fetch_uncertain_collars(ranch: LockedRanch, dev_euis: set[str]) -> di
         facts = CollarFacts(*values)
         if facts.is_ahead_of_backup or facts.awaits_report:
             collars[dev_eui] = _UncertainCollar(
-                restored_version, is_restore_recent or facts.is_ahead_of_backup
+                restored_version, is_restore_recent or (facts.is_ahead_of_backup and not facts.is_silent)
             )
     return collars
