@@ -72,3 +72,5 @@ below the collar's, and were ignored for good. No stateless rule can prevent tha
 first issued. The rule for a new database now applies after every restore: a collar with no receipt since then raises its ranch's
 counter to the version that it reports, and only what a farmer has chosen since is issued again. A version number can therefore
 have meant another fence in a lost database. Tags cover the fence, so that never confirms anything.
+
+Each restore now also [leaves a record](lost-restored-database.md), so this rule is needed only where that is lost too.

@@ -30,6 +30,7 @@ from cuesta.deploy.hosts.rendering import RECOVERY_KEY_FILE, write_deployment
 from cuesta.deploy.probes import query_condition
 from cuesta.deploy.process import Command, run_command
 from cuesta.deploy.programs import find_program, get_cache_directory, replace_link
+from cuesta.domain.schedules import VERSION_BURST
 from cuesta.storage.connection.database import Database
 from cuesta.storage.maintenance.schema import NUMBERED_MIGRATION_IDS, apply_migrations
 from cuesta.storage.maintenance.upgrade import is_schema_current, migrate
@@ -266,3 +267,16 @@ async def test_another_database_does_not_overwrite_the_archive(deployment_direct
             assert bucket.list_objects("") == expected_objects
             bucket.delete_objects(bucket.list_objects("owner/"))  # Release 0.3.0 recorded no owner.
     upload_wal_file(bucket, min(host.data_directory.glob("pg_wal/0*")))
+
+
+async def test_repeated_restore_skips_the_versions_of_a_lost_restored_database(
+    deployment_directory, directory
+):
+    async with run_archived_host(deployment_directory, directory):
+        floors = []
+    for name in ("first", "second"):
+        host = Host(deployment_directory, directory / name)
+        await host.bootstrap_database()
+        async with host.run_server(archive_mode="off") as database:
+            floors += (await database.fetch("SELECT version_floor FROM installation"))[0]
+    assert floors[1] > floors[0] + VERSION_BURST

@@ -9,6 +9,7 @@ import contextlib
 import gc
 import multiprocessing
 import os
+import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
@@ -51,8 +52,10 @@ def _run_sequence(url, directory, method, *arguments):
         async with node.serve_requests():
             return await method(sequence, *arguments)
 
-    node = VirtualNode(url, directory)
-    result = node.run_coroutine(run_on_node())
+    # A restore reads what earlier ones have recorded beside its backup file.
+    with tempfile.TemporaryDirectory(dir=directory) as sequence_directory:
+        node = VirtualNode(url, directory / sequence_directory)
+        result = node.run_coroutine(run_on_node())
     result.response_digest = node.response_digest.hexdigest()
     return result
 

@@ -1,4 +1,5 @@
 import asyncio
+import errno
 import io
 import os
 import resource
@@ -14,6 +15,7 @@ from cuesta.cli.common.errors import CommandError
 from cuesta.cli.operations.backup import back_up_database, prune_database, restore_database
 from cuesta.cluster.tasks import wait_until
 from cuesta.deploy.encryption import derive_backup_recipient, derive_recovery_key
+from cuesta.domain.schedules import MAX_VERSION_LEAD, VERSION_BURST
 from cuesta.protocol.fence import MAX_VERSION
 from cuesta.protocol.records import ClaimResult
 from cuesta.protocol.tags import ReceiptKind
@@ -25,7 +27,9 @@ from cuesta.storage.edits.progress import list_edits
 from cuesta.storage.errors import (
     BackupError,
     StoreUnavailableError,
+    VersionRateError,
 )
+from cuesta.storage.maintenance import restored_counters
 from cuesta.storage.maintenance.backup import finish_archive_restore, restore_backup, write_backup
 from cuesta.storage.maintenance.backup_files import create_backup_file
 from cuesta.storage.maintenance.keys import register_keys
@@ -121,9 +125,6 @@ async def test_second_restore_continues_above_the_versions_of_its_backup(
     assert await ranch.list_pending(BULL_1) == [(edit.version, FENCE_B)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A restore cannot know the lost versions above the ceiling."
-)
 async def test_second_restore_continues_above_the_versions_of_a_lost_database(
     open_database, create_database, ranch, backup_path
 ):
@@ -134,6 +135,42 @@ async def test_second_restore_continues_above_the_versions_of_a_lost_database(
     await restore_backup(ranch.database, backup_path, replace=False, fleet_key=FLEET_KEY)
     edit = await ranch.save("cows", FENCE_B)
     assert edit.version > moves[-1].version
+
+
+async def test_archive_restore_continues_above_the_versions_that_a_restored_database_has_lost(ranch):
+    await finish_archive_restore(ranch.database)
+    [(floor,)] = await ranch.database.fetch("SELECT version_floor FROM installation")
+    await finish_archive_restore(ranch.database)
+    assert (await ranch.save("cows", FENCE_B)).version > floor + VERSION_BURST
+
+
+async def test_restore_skips_the_versions_up_to_the_limit_of_a_lost_database(ranch):
+    offset = await finish_archive_restore(ranch.database)
+    async with ranch.database.write() as connection:
+        await connection.execute("UPDATE ranches SET last_version = last_version + $1", VERSION_BURST + 1000)
+    with pytest.raises(VersionRateError):
+        await ranch.save("cows", FENCE_A)
+    lost_edit = await ranch.save("cows", FENCE_A, urgent=True)
+    async with ranch.database.write(timeout_s=None) as connection:
+        await connection.execute("DROP SCHEMA cuesta, cuesta_2 CASCADE")
+    await finish_archive_restore(ranch.database, offset)
+    recreated = await RanchDriver(ranch.database, ranch.id).create(cows=[COW_1])
+    assert (await recreated.save("cows", FENCE_B)).version > lost_edit.version
+
+
+async def test_repeated_restores_do_not_exhaust_the_versions(ranch):
+    await finish_archive_restore(ranch.database)
+    first_edit = await ranch.save("cows", FENCE_A)
+    await finish_archive_restore(ranch.database, MAX_VERSION)
+    assert (await ranch.save("cows", FENCE_B)).version < first_edit.version + MAX_VERSION_LEAD
+
+
+async def test_backup_in_a_read_only_directory_restores(database, ranch, backup_path, monkeypatch):
+    error = OSError(errno.EROFS, "Read-only file system")
+    monkeypatch.setattr(restored_counters, "write_private_file", Mock(side_effect=error))
+    await ranch.save("cows", FENCE_B)
+    await restore_backup(database, backup_path, replace=True, fleet_key=FLEET_KEY)
+    assert await ranch.list_pending(COW_1) == []
 
 
 def test_backup_fails_if_only_its_last_encrypted_block_is_refused(tmp_path):
@@ -248,6 +285,8 @@ async def test_commands_report_their_results_and_errors(
     await asyncio.to_thread(restore_database, path, create_database(), fleet_key=FLEET_KEY.hex())
     await asyncio.to_thread(prune_database, 30, database_url)
     assert capsys.readouterr().out.count("5 collars") == 2
+    expected_paths = set(tmp_path.iterdir())
+    assert expected_paths - set(tmp_path.glob("cuesta-restored-*")) == {path}
 
     for arguments, message in [
         ((path, database_url), "already exists"),
@@ -258,7 +297,7 @@ async def test_commands_report_their_results_and_errors(
     ]:
         with pytest.raises(CommandError, match=message):
             await asyncio.to_thread(back_up_database, *arguments)
-    assert list(tmp_path.iterdir()) == [path]
+    assert set(tmp_path.iterdir()) == expected_paths
 
 
 async def test_directory_is_synced_after_the_backup_appears(database, tmp_path, monkeypatch):

@@ -3,9 +3,9 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-# A version may be this far above the ceiling to which a restore advances. That allows a year of daily moves
-# for 50 herds.
+# A ranch can issue this many versions at once after a restore. That is a year of daily moves for 50 herds.
 VERSION_BURST = 20_000
+MAX_VERSION_LEAD = 1_000_000  # Repeated restores take the versions at most this far above their ceiling.
 
 MOVE_HORIZON = 32  # This exceeds the number of pending moves that a collar stores.
 MIN_MOVE_HORIZON = 4

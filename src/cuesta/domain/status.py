@@ -6,7 +6,7 @@
 from collections.abc import Collection, Sequence
 from typing import Literal, NamedTuple
 
-from cuesta.domain.schedules import VERSION_BURST
+from cuesta.domain.schedules import MAX_VERSION_LEAD
 
 SILENCE_S = 1800  # Six idle reports in a row were missed.
 NO_FIX_TIMEOUT_S = 900  # A collar enforces nothing without a valid fix, but single fixes often fail.
@@ -63,7 +63,7 @@ class CollarFacts(NamedTuple):
         return (
             floor > 0
             and self.confirmed_version <= floor
-            and 0 < self.unknown_version <= floor + VERSION_BURST
+            and 0 < self.unknown_version <= floor + MAX_VERSION_LEAD
         )
 
     @property

@@ -5,7 +5,7 @@ import os
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -18,9 +18,8 @@ from cuesta.deploy.archive.base_backups import delete_expired_backups, upload_ba
 from cuesta.deploy.archive.bootstrap import TARGET_FILE, create_data_directory
 from cuesta.deploy.archive.bucket import Archive, Bucket, read_archive
 from cuesta.deploy.archive.timelines import is_archive_continuous
-from cuesta.deploy.archive.wal import (
-    limit_pending_segments,
-)
+from cuesta.deploy.archive.version_offsets import read_version_offset, write_version_offset
+from cuesta.deploy.archive.wal import limit_pending_segments
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import read_state
 from cuesta.deploy.hosts.layout import ARCHIVE_PATH, DATABASE_START_PATH
@@ -38,6 +37,7 @@ from cuesta.storage.maintenance.backup_ages import (
     forget_base_backup,
     record_base_backup,
 )
+from cuesta.storage.maintenance.restored_counters import fetch_version_offset
 from cuesta.storage.maintenance.upgrade import is_schema_current
 
 _IS_PRIMARY = "SELECT NOT pg_is_in_recovery()"
@@ -77,12 +77,16 @@ def start_database(config_path: Path, command: list[str]) -> None:
 @translate_cluster_errors()
 def bootstrap_database(data_directory: Path, archive_path: ArchivePathOption = ARCHIVE_PATH) -> None:
     """Create the cluster's first data directory, from the archive if that has a backup."""
+    archive = read_state(archive_path, Archive)
 
     async def finish_restore(url: str) -> None:
+        bucket = Bucket(archive)
         async with Database(url) as database:
-            await finish_archive_restore(database)
+            offset = await finish_archive_restore(database, read_version_offset(bucket))
+        with suppress(ClusterError):  # `_record_restores` repeats this.
+            write_version_offset(bucket, offset)
 
-    asyncio.run(create_data_directory(read_state(archive_path, Archive), data_directory, finish_restore))
+    asyncio.run(create_data_directory(archive, data_directory, finish_restore))
 
 
 @app.command("maintain", hidden=True)
@@ -97,6 +101,7 @@ def maintain_database() -> None:
             if archive := read_archive(ARCHIVE_PATH):
                 tasks.create_task(_maintain_archive(archive, config))
                 tasks.create_task(_encrypt_archive(archive, config.local_node.superuser_url))
+                tasks.create_task(_record_restores(archive, config.local_node.superuser_url))
 
     asyncio.run(run_tasks())
 
@@ -138,6 +143,23 @@ async def _encrypt_archive(archive: Archive, superuser_url: str) -> None:
             logger.error("archive_encryption_failed", reason=str(error))
         else:
             return
+
+
+async def _record_restores(archive: Archive, superuser_url: str) -> None:
+    """Copy each new version offset to the archive, such as that of a restored backup file."""
+    recorded_offset = 0
+    while True:
+        await asyncio.sleep(CHECK_INTERVAL_S)
+        if not await query_value(superuser_url, _IS_PRIMARY):
+            continue
+        try:
+            async with _open_database(superuser_url) as database:
+                offset = await fetch_version_offset(database) if await is_schema_current(database) else 0
+            if offset > recorded_offset:
+                await asyncio.to_thread(write_version_offset, Bucket(archive), offset)
+                recorded_offset = offset
+        except (StoreUnavailableError, ClusterError) as error:
+            logger.warning("restore_not_recorded", reason=str(error))
 
 
 def _open_database(superuser_url: str) -> Database:

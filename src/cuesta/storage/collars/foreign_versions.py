@@ -11,14 +11,14 @@ version. The owner lists those collars as `overtaken_dev_euis` (journal/versions
 from collections.abc import Sequence
 from dataclasses import replace
 
-from cuesta.domain.schedules import VERSION_BURST, invalidate_versions
+from cuesta.domain.schedules import MAX_VERSION_LEAD, invalidate_versions
 from cuesta.protocol.capabilities import GROUPS_BIT
 from cuesta.protocol.group_records import GROUP_VERSION_HEADROOM
 from cuesta.protocol.records import ReceiptClaim
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
 from cuesta.storage.plans.loading import load_collar_plans
 from cuesta.storage.plans.saving import save_reissue
-from cuesta.storage.plans.versions import VERSION_CEILING
+from cuesta.storage.plans.versions import VERSION_CEILING, skip_versions
 from cuesta.storage.ranches.transactions import write_ranch
 
 _HAS_OWN_RECEIPT = "greatest(confirmed_version, stored_version) > (SELECT version_floor FROM installation)"
@@ -38,7 +38,7 @@ _LIST_OVERTAKEN_COLLARS = f"""
         least(greatest(reported_version, reported_stored_version, 0), refused_version) AS version,
         (SELECT version_floor, {VERSION_CEILING} AS version_ceiling FROM installation) AS bounds
     WHERE c.ranch_id = ANY ($1) AND {_MAY_BE_FOREIGN} AND version > version_floor
-        AND version <= greatest(version_ceiling, version_floor + {VERSION_BURST})
+        AND version <= greatest(version_ceiling, version_floor + {MAX_VERSION_LEAD})
         AND CASE
             WHEN desired_version <= version_floor THEN version > last_version
             ELSE seen_at > received_at AND c.dev_eui = ANY ($2)
@@ -94,11 +94,8 @@ async def skip_foreign_versions(
     async with write_ranch(database, ranch_id, now, BULK_TIMEOUT_S) as ranch:
         rows = await ranch.connection.fetch(_LIST_OVERTAKEN_COLLARS, [ranch_id], overtaken_dev_euis)
         if versions := {row["dev_eui"]: row["version"] for row in rows}:
-            await ranch.connection.execute(
-                "UPDATE ranches SET last_version = greatest(last_version, $2) WHERE ranch_id = $1",
-                ranch_id,
-                max(versions.values()) + 1,  # Replacing a foreign stored move can need a free version.
-            )
+            # Replacing a foreign stored move can need a free version.
+            await skip_versions(ranch, max(versions.values()) + 1)
             floor = rows[0]["version_floor"]
             before = await load_collar_plans(ranch, list(versions))
             selected, cohorts = before.partition_cohorts(set(versions))

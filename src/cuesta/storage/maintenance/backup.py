@@ -19,6 +19,13 @@ from cuesta.storage.maintenance.keys import find_backup_recipient
 from cuesta.storage.maintenance.lost_collars import fetch_replaced_collars, record_lost_collars
 from cuesta.storage.maintenance.replaced_state import ReplacedState
 from cuesta.storage.maintenance.restored_airtime import mark_airtime_lost
+from cuesta.storage.maintenance.restored_counters import (
+    ReplacedCounters,
+    advance_counters,
+    fetch_replaced_counters,
+    read_offset_files,
+    write_offset_file,
+)
 from cuesta.storage.maintenance.restored_destinations import suspend_unknown_destinations
 from cuesta.storage.maintenance.restored_tokens import suspend_unknown_tokens
 from cuesta.storage.maintenance.schema import (
@@ -29,7 +36,6 @@ from cuesta.storage.maintenance.schema import (
     list_unknown_migration_ids,
 )
 from cuesta.storage.maintenance.upgrade import exclude_outdated_nodes
-from cuesta.storage.plans.versions import VERSION_CEILING
 
 _MANIFEST_NAME = "manifest.json"
 # The recovery of an idle database replays no commit. Contacts and changes have times of the nodes' clocks.
@@ -74,16 +80,19 @@ async def restore_backup(
             manifest = msgspec.json.decode(archive.read(_MANIFEST_NAME), type=Manifest)
             async with database.write(timeout_s=None) as connection:
                 await exclude_outdated_nodes(connection)
-                issued_version = await _lock_replaced_tables(connection, replace)
+                replaced_counters = await _lock_replaced_tables(connection, replace)
                 replaced_state = await ReplacedState.fetch(connection)
                 replaced_collars = await fetch_replaced_collars(connection)
                 await _create_schema(connection, manifest)
                 await _replace_tables(connection, archive)
                 await apply_migrations(connection, list_migration_ids())
-                await _advance_counters(connection, manifest.taken_at, issued_version)
+                offset = await advance_counters(
+                    connection, manifest.taken_at, replaced_counters, read_offset_files(path.parent)
+                )
                 await replaced_state.apply_to_restored_data(connection, fleet_key)
                 await record_lost_collars(connection, replaced_collars)
                 await record_lost_period(connection, manifest.taken_at.timestamp())
+                write_offset_file(path.parent, offset)
     except (
         BadZipFile,
         KeyError,
@@ -95,17 +104,18 @@ async def restore_backup(
     return manifest
 
 
-async def finish_archive_restore(database: Database) -> None:
-    """Make a database safe to serve after a point-in-time recovery."""
+async def finish_archive_restore(database: Database, recorded_offset: int = 0) -> int:
+    """Make a database safe to serve after a point-in-time recovery, and return its version offset."""
     async with database.write(timeout_s=None) as connection:
         await apply_migrations(connection, list_migration_ids())
         written_at = await connection.fetchval(_SELECT_LAST_WRITE_TIME)
-        await _advance_counters(connection, written_at, 0)
+        offset = await advance_counters(connection, written_at, ReplacedCounters(), recorded_offset)
         await record_lost_period(connection, written_at.timestamp())
         await suspend_unknown_tokens(connection)
         await suspend_unknown_destinations(connection)
         await mark_airtime_lost(connection)
         await connection.execute("UPDATE installation SET backed_up_at = NULL, has_uplink_orders = false")
+    return offset
 
 
 async def _dump_tables(connection: Connection, tables: list[str], archive: ZipFile) -> Manifest:
@@ -150,16 +160,15 @@ async def _create_schema(connection: Connection, manifest: Manifest) -> None:
     await apply_migrations(connection, backup_ids)
 
 
-async def _lock_replaced_tables(connection: Connection, replace: bool) -> int:
-    """Return the highest version that the database has issued."""
+async def _lock_replaced_tables(connection: Connection, replace: bool) -> ReplacedCounters:
     if not (tables := await _list_tables(connection)):
-        return 0
+        return ReplacedCounters()
     for table in tables:
         await _lock_table(connection, table)
-    issued_version: int | None = await connection.fetchval("SELECT max(last_version) FROM ranches")
-    if issued_version is not None and not replace:
+    counters = await fetch_replaced_counters(connection)
+    if counters.last_version is not None and not replace:
         raise BackupError("the database already contains ranches; pass --replace to discard them")
-    return issued_version or 0
+    return counters
 
 
 async def _lock_table(connection: Connection, table: str) -> None:
@@ -180,30 +189,3 @@ async def _replace_tables(connection: Connection, archive: ZipFile) -> None:
         with archive.open(f"{table}.tsv") as member:
             await connection.copy_to_table(table, source=cast(BinaryIO, member))
     await connection.execute(f"ANALYZE {', '.join(tables)}")
-
-
-async def _advance_counters(connection: Connection, taken_at: datetime, issued_version: int) -> None:
-    """Raise versions to their ceiling, and other counters to the time in microseconds, which outruns them.
-
-    After an earlier restore, both the backup and the replaced database (`issued_version`) can be above the
-    ceiling. The versions that collars reported are forgotten, because each can have received a later one.
-    """
-    now = await connection.fetchval(
-        f"""
-        UPDATE installation SET counter_floor = date_part('epoch', clock_timestamp()) * 1e6,
-            version_floor = greatest({VERSION_CEILING}, $1, (SELECT max(last_version) FROM ranches))
-        RETURNING clock_timestamp()
-        """,
-        issued_version,
-    )
-    if now < taken_at:
-        raise BackupError(
-            f"the database's clock ({now}) is behind the backup's ({taken_at}); correct it first"
-        )
-    await connection.execute(
-        """
-        UPDATE ranches SET last_version = version_floor, revision = counter_floor + 1 FROM installation;
-        UPDATE contacts SET reported_version = NULL, reported_stored_version = NULL;
-        UPDATE event_counters SET last_sequence = counter_floor FROM installation
-        """
-    )

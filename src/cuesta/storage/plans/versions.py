@@ -2,8 +2,9 @@
 
 The version ceiling depends only on the time, and a restore sets every counter to it. That
 is at or above every version issued before, whichever backup is restored, provided that the database's clock
-does not go backwards. Only after a restore is a counter near the ceiling. It may then exceed the ceiling by
-`VERSION_BURST`, so that farmers can restore their plans at once (journal/versions-after-restore.md).
+does not go backwards. Only after a restore is a counter near the ceiling. So that farmers can then restore
+their plans at once, it may also be up to `VERSION_BURST` above a baseline. That starts at the restored
+counter, and rises half as fast as the ceiling, which overtakes it (journal/versions-after-restore.md).
 """
 
 from collections.abc import Collection
@@ -38,16 +39,29 @@ async def allocate_versions(ranch: LockedRanch, last_version: int, is_rate_limit
     """Raise the counter to `last_version`."""
     if last_version > MAX_VERSION:
         raise ConflictError(f"ranch {ranch.ranch_id!r} has used all {MAX_VERSION} versions")
-    ceiling = await ranch.connection.fetchval(
+    limit = await ranch.connection.fetchval(
         f"""
         UPDATE ranches SET last_version = $2 FROM installation WHERE ranch_id = $1
-        RETURNING {VERSION_CEILING}
+        RETURNING greatest({VERSION_CEILING}, version_offset + {VERSION_CEILING} / 2 + {VERSION_BURST})
         """,
         ranch.ranch_id,
         last_version,
     )
-    if is_rate_limited and last_version > ceiling + VERSION_BURST:
-        raise VersionRateError(VERSION_INTERVAL_S)
+    if is_rate_limited and last_version > limit:
+        raise VersionRateError(2 * VERSION_INTERVAL_S)
+
+
+async def skip_versions(ranch: LockedRanch, last_version: int) -> None:
+    """Raise the counter and the baseline to at least `last_version`, which another database has issued."""
+    await ranch.connection.execute(
+        f"""
+        WITH raised AS (UPDATE ranches SET last_version = greatest(last_version, $2) WHERE ranch_id = $1)
+        UPDATE installation SET version_offset = $2 - {VERSION_CEILING} / 2
+        WHERE version_offset < $2 - {VERSION_CEILING} / 2
+        """,
+        ranch.ranch_id,
+        last_version,
+    )
 
 
 async def fetch_assignments(
