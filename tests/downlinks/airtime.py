@@ -50,6 +50,6 @@ def is_durably_charged(frames, store):
     gateway_id, sub_band, *_ = frames[0]
     rows = store.charges[gateway_id, sub_band.min_frequency_hz].values()
     allowance_s = sub_band.duty_cycle * HOUR_S
-    stored_s = sum(airtime_s for row in rows for _, airtime_s in row)
+    stored_s = sum(airtime_s for row in rows for _, airtime_s in (*row.charges, row.lease))
     reserve_s = sum(store.reserve_fractions.values()) * allowance_s
     return sum(frame.airtime_s for frame in frames) <= min(stored_s + reserve_s, allowance_s) + _TOLERANCE_S

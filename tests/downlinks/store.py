@@ -46,10 +46,7 @@ class Store:
 
     def _grant_lease(self, process_id, report):
         rows = self.charges[report.gateway_id, report.sub_band_hz]
-        grant = grant_lease(
-            report, [charge for key, row in rows.items() if key != process_id for charge in row]
-        )
-        rows[process_id] = [*report.charges, (report.lease_charged_until, grant.lease_s)]
+        grant, rows[process_id] = grant_lease(report, [row for key, row in rows.items() if key != process_id])
         return grant
 
     async def _call(self, run_transaction):

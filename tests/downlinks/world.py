@@ -19,7 +19,8 @@ from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import PORT, decode_fragment
 from cuesta.protocol.records import CollarRecord
-from cuesta.reconciler.airtime.ledger import AirtimeAccount, Charges
+from cuesta.reconciler.airtime.charges import Charges
+from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.links.windows import find_window
 from cuesta.reconciler.settings import DeliverySettings, EncodingName
 from tests.downlinks.airtime import Charge, Frame, find_uncharged_frame, is_durably_charged

@@ -9,6 +9,7 @@ from cuesta.lorawan.events import DownlinkSent, Join, Reception
 from cuesta.lorawan.regions import EU868, Channel
 from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, LoggedDownlink
 from cuesta.protocol.fence import NO_FENCE, Assignment
+from cuesta.reconciler.airtime.assumptions import Measurement
 from cuesta.reconciler.airtime.gateways import GatewayTable
 from cuesta.reconciler.settings import DeliverySettings
 from tests.reconciler.harness import Ranch
@@ -182,7 +183,8 @@ def test_a_device_that_the_key_cannot_read_leaves_airtime_only_for_a_release(is_
     sensor = driver.add_collar()
     for _ in range(14):
         driver.downlinks.record_uplink(driver.build_uplink(sensor, spreading_factor=12), driver.now)
-        driver.downlinks.record_denied_read(sensor.dev_eui, driver.now + 7)
+        driver.downlinks.record_failed_read(sensor.dev_eui, driver.now + 7)
+    driver.account.assumptions.measurements["statistics"] = Measurement()
     assert bool(driver.send_uplink()) == is_release
 
 
@@ -243,7 +245,7 @@ def test_join_accepts_are_charged_before_any_uplink():
 
 
 def test_an_unread_answer_survives_a_change_of_owner(driver):
-    [(_, airtime_s)] = driver.account.build_report(driver.now, is_in_use=False).charges
+    [(_, airtime_s)] = driver.account.build_report(driver.now, is_in_use=False).assumed_charges
     assert airtime_s == pytest.approx(MAC_FRAME_S)
     [contact] = driver.reconciler.drain_contacts()
     successor = Driver()
@@ -269,3 +271,47 @@ def test_the_lease_for_a_new_edit_covers_a_slow_fragment():
 def test_a_metric_read_with_a_wrong_clock_expires_no_charge(driver):
     driver.reconciler.get_gateway_loads(driver.now + 7200)
     assert driver.count_charged_frames() == 1
+
+
+def test_the_answer_to_an_uplink_whose_read_fails_is_durable_until_a_read_succeeds(driver):
+    account = driver.account
+    driver.downlinks.record_failed_read(driver.collar.dev_eui, driver.now + 7)
+    report = account.build_report(driver.now, is_in_use=True)
+    assert [airtime_s for _, airtime_s in report.assumed_charges] == [pytest.approx(MAC_FRAME_S)]
+    account.apply_grant(report, AirtimeGrant(0, []))
+    driver.read_counters(0)
+    assert account.needs_report(driver.now, used_at=driver.now)
+    assert driver.count_charged_frames() == 0
+
+
+def test_a_full_neighbour_stops_a_release_only_once_the_server_has_skipped_the_better_gateway():
+    driver = Driver(Assignment(1, NO_FENCE, urgent=True))
+    driver.account.others.add_charge(driver.now + 3600, 36)
+    receptions = [Reception("better", -114, -2), Reception("near", -125, -19)]
+    assert driver.send_uplink(receptions=receptions)
+    driver.report_sent(0)
+    assert driver.send_uplink(receptions=receptions) is None
+
+
+def test_the_frame_log_locates_a_fragment_whose_sent_event_is_lost():
+    driver = Driver(Assignment(1, create_paddock(1)))
+    assert driver.send_uplink(frame_gap=0, receptions=[Reception(name, -90, 9) for name in ("b", "near")])
+    other_account = driver.gateways["b"].get_account(driver.account.sub_band)
+    assert other_account.get_used_s(driver.now) > 2
+    frame = structs.replace(driver.build_logged_frame("near", 51, 0), port=10)
+    driver.read_counters(1, log=FrameLog(0, [], [frame]))
+    assert driver.count_charged_frames() == 1
+    assert other_account.get_used_s(driver.now) == pytest.approx(0)
+
+
+@pytest.mark.parametrize("is_release", [False, True])
+@pytest.mark.parametrize("is_join", [False, True])
+def test_reported_frames_of_the_things_stack_leave_airtime_only_for_a_release(is_join, is_release):
+    driver = Driver(network_server="tts")
+    driver.send_uplink()
+    dev_eui = driver.collar.dev_eui
+    for _ in range(13):
+        driver.handle_event(Join(dev_eui) if is_join else DownlinkSent(dev_eui, driver.now, port=2))
+    fence = NO_FENCE if is_release else create_paddock(1)
+    driver.update_record(driver.collar, assignments=(Assignment(1, fence, urgent=True),))
+    assert bool(driver.send_uplink()) == is_release

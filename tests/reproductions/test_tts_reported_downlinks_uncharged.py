@@ -23,7 +23,7 @@ from tests.reproductions.support.clusters import start_cluster
 from tests.reproductions.support.ranches import Animal, Ranch
 from tests.reproductions.support.shapes import build_polygon
 from tests.reproductions.support.times import format_time, sleep_until
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 class Site:
@@ -110,7 +110,6 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug(depends_on_timing=True)
 def test_tts_reported_downlinks_uncharged():
     with start_cluster(variables={"CUESTA_NETWORK_ENFORCES_DUTY_CYCLE": "false"}) as cluster:
         assert_no_violations(find_violations(cluster))

@@ -10,14 +10,15 @@ import pytest
 
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.operations import after_restore
-from cuesta.domain.airtime import LEASE_DURATION_S
+from cuesta.domain.airtime import LEASE_CHARGE_DURATION_S, LEASE_DURATION_S
 from cuesta.lorawan.airtime import DataRate
 from cuesta.lorawan.regions import EU868, Channel
 from cuesta.lorawan.server_records import GatewayHour, GatewayLog, LoggedDownlink
-from cuesta.reconciler.airtime.ledger import LEASE_CHARGE_DURATION_S, AirtimeAccount
+from cuesta.reconciler.airtime.charges import Charges
+from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.airtime.reservation import Reservation
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.server.gateways.restored_airtime import measure_lost_airtime
+from cuesta.server.gateways.measurements import measure_airtime
 from cuesta.storage.gateways.airtime import exchange_airtime, release_reserve, renew_reserve
 from cuesta.storage.maintenance.backup import finish_archive_restore, restore_backup, write_backup
 from cuesta.storage.maintenance.restored_airtime import backdate_airtime_loss
@@ -28,7 +29,8 @@ SF7_FRAGMENT_S = 0.118
 
 
 class Process:
-    def __init__(self, database):
+    def __init__(self, database, is_release=False):
+        self.is_release = is_release
         self.database = database
         self.process_id = uuid4()
         self.account = AirtimeAccount("hill", EU868.sub_bands[0], is_enforced=False, is_leased=True)
@@ -40,7 +42,10 @@ class Process:
             self.account.apply_grant(report, grant)
 
     def send_frames(self, now, count, reserve_fraction=0.0):
-        reservations = [Reservation([], {self.account: FRAME_S}, now + 3601) for _ in range(count)]
+        reservations = [
+            Reservation([], {self.account: FRAME_S}, now + 3601, is_emergency=self.is_release)
+            for _ in range(count)
+        ]
         return sum(reservation.pay_airtime(now, reserve_fraction) for reservation in reservations)
 
 
@@ -183,16 +188,21 @@ async def test_restore_loses_no_lease_where_the_network_enforces_the_duty_cycle(
     assert process.account.get_used_s(0) == 0
 
 
-async def measure_and_send(process, now, hour, large_fragments=False, log=None):
-    """Return the number of frames that `process` sends `now` seconds after the restore."""
+async def measure_and_send(process, now, hour, large_fragments=False, log=None, has_broker=False):
+    """Return the number of frames that `process` sends `now` seconds after any restore.
+
+    `hour` is one hour of statistics, a list of them, or None if the server is unavailable.
+    """
     await backdate_airtime_loss(process.database, datetime.now(UTC) - timedelta(seconds=now))
     await process.renew_lease(now)
     ranches = Mock(gateways={"north": Mock(account_use_times={process.account: now})})
     server = Mock(
-        fetch_gateway_hours=AsyncMock(return_value=[hour]), fetch_gateway_log=AsyncMock(return_value=log)
+        fetch_gateway_hours=AsyncMock(return_value=[hour] if isinstance(hour, GatewayHour) else hour),
+        fetch_gateway_log=AsyncMock(return_value=log),
+        has_broker=has_broker,
     )
     settings = DeliverySettings("chirpstack", large_fragments=large_fragments)
-    await measure_lost_airtime(settings, process.database, ranches, server, Mock(get_time=lambda _: now))
+    await measure_airtime(settings, process.database, ranches, server, Mock(get_time=lambda _: now))
     sent_count = 0
     for _ in range(20):
         await process.renew_lease(now + 1)
@@ -214,7 +224,8 @@ async def test_gateway_statistics_free_the_airtime_that_a_restore_has_lost(
     await finish_archive_restore(database)
     process = Process(database)
     await process.renew_lease(0)
-    assert not process.account.needs_measurement  # The statistics can lack the last frames before the loss.
+    # The statistics can lack the last frames before the loss.
+    assert not process.account.needs_measurement("statistics", 0)
     counts_by_frequency = {
         process.account.sub_band.min_frequency_hz + 100_000: downlink_count,
         869_525_000: 40,
@@ -226,18 +237,45 @@ async def test_gateway_statistics_free_the_airtime_that_a_restore_has_lost(
 
 
 @pytest.mark.parametrize("archived_count", [0, 150])
-async def test_gateway_that_has_just_served_a_rollout_delivers_after_a_restore(database, archived_count):
+async def test_gateway_that_has_just_served_a_rollout_sends_a_release_after_a_restore(
+    database, archived_count
+):
     former = Process(database)
     former.account.charge_frames(-600, archived_count * SF7_FRAGMENT_S)
     await former.renew_lease(-600, is_in_use=False)
     await finish_archive_restore(database)
-    assert await measure_and_send(Process(database), 90, build_sf7_hour(150), large_fragments=True) == 0
-    assert await measure_and_send(Process(database), 90, build_sf7_hour(150)) == 8
+    hour = build_sf7_hour(150)
+    assert await measure_and_send(Process(database, is_release=True), 90, hour, large_fragments=True) == 0
+    assert await measure_and_send(Process(database, is_release=True), 90, hour) == 8
+
+
+def build_sf7_log(duration_s, downlink_count, payload_bytes=51):
+    channel = Channel(EU868.sub_bands[0].min_frequency_hz + 100_000, DataRate(7))
+    return GatewayLog(0, duration_s, [LoggedDownlink(2000, "hill", channel, payload_bytes)] * downlink_count)
+
+
+@pytest.mark.parametrize("has_broker", [False, True])
+@pytest.mark.parametrize(
+    ("log", "is_sent"),
+    [(None, False), (build_sf7_log(4000, 85, 242), False), (build_sf7_log(4000, 85), True)],
+)
+async def test_frames_from_before_a_restore_count_as_the_longest_unless_they_are_logged(
+    database, log, is_sent, has_broker
+):
+    await finish_archive_restore(database)
+    count = await measure_and_send(Process(database), 90, build_sf7_hour(85), log=log, has_broker=has_broker)
+    assert bool(count) == is_sent
+
+
+async def test_the_frame_log_does_not_free_the_airtime_of_group_frames(database):
+    await finish_archive_restore(database)
+    log = build_sf7_log(4000, 0)
+    assert await measure_and_send(Process(database), 90, build_sf7_hour(250), log=log, has_broker=True) == 0
 
 
 async def test_airtime_for_lost_leases_is_freed_once_they_have_expired(database):
     await finish_archive_restore(database)
-    process = Process(database)
+    process = Process(database, is_release=True)
     assert await measure_and_send(process, 90, build_sf7_hour(190)) == 0
     assert await measure_and_send(process, LEASE_DURATION_S, build_sf7_hour(200)) == 0
     sent_count = await measure_and_send(process, 740, build_sf7_hour(210))
@@ -252,20 +290,55 @@ async def test_the_frame_log_frees_the_airtime_that_the_statistics_do_not(
     database, hour, duration_s, downlink_count, expected_count
 ):
     await finish_archive_restore(database)
-    channel = Channel(EU868.sub_bands[0].min_frequency_hz + 100_000, DataRate(7))
-    log = GatewayLog(0, duration_s, [LoggedDownlink(2000, "hill", channel, 51)] * downlink_count)
+    log = build_sf7_log(duration_s, downlink_count)
     assert await measure_and_send(Process(database), 90, hour, log=log) == expected_count
 
 
+@pytest.mark.parametrize("cause", ["assumption", "assumption of a crashed node", "stopped node", "restore"])
 @pytest.mark.parametrize(
-    ("hour", "expected_count"),
-    [(GatewayHour(1800, 0, 0, {}, {}), 0), (build_sf7_hour(0), 46), (build_sf7_hour(300), 0)],
+    ("hour", "sends_fence", "sends_release"),
+    [
+        pytest.param(build_sf7_hour(0), True, True, id="idle"),
+        pytest.param(build_sf7_hour(300), False, False, id="full"),
+        pytest.param(GatewayHour(1800, 0, 0, {}, {}), False, True, id="no statistics"),
+        pytest.param([], False, True, id="refused"),
+        pytest.param(None, False, False, id="unavailable"),
+        pytest.param(
+            [GatewayHour(80, 9, 0, {}, {}), GatewayHour(3680, 0, 0, {}, {})], False, False, id="new hour"
+        ),
+    ],
 )
-async def test_unreadable_devices_fill_an_allowance_only_if_the_statistics_agree(
-    database, hour, expected_count
+async def test_only_a_release_disregards_assumed_airtime_and_only_without_records(
+    database, cause, hour, sends_fence, sends_release
 ):
+    former, process = Process(database), Process(database)
+    if cause == "restore":
+        await finish_archive_restore(database)
+    elif cause == "stopped node":
+        former.account.unread.add_charge(3000, 100)
+    else:
+        (process if cause == "assumption" else former).account.charge_other_frames(-600, 100, is_assumed=True)
+    await former.renew_lease(0, is_in_use=cause == "assumption of a crashed node")
+    assert bool(await measure_and_send(process, 90, hour)) == sends_fence
+    await process.renew_lease(91, is_in_use=False)
+    process.account.own = Charges()
+    process.is_release = True
+    assert bool(await measure_and_send(process, 92, hour)) == sends_release
+    process.is_release = False
+    assert sends_fence or not await measure_and_send(process, 94, hour)
+
+
+async def test_statistics_free_the_expired_lease_of_a_crashed_node(database):
+    crashed = Process(database)
+    crashed.account.unpaid_airtime_s = 5
+    await crashed.renew_lease(0)
     process = Process(database)
-    process.account.unreadable.add_charge(3000, 100)
-    process.send_frames = lambda *_: 0
-    await measure_and_send(process, 90, hour)
-    assert max(process.account.get_free_s(91), 0) // FRAME_S == expected_count
+    assert await measure_and_send(process, 600, build_sf7_hour(0)) == 78
+    assert await measure_and_send(process, 760, build_sf7_hour(78)) > 5
+
+
+async def test_lease_covers_several_slow_fragments_while_collars_wait(database):
+    process = Process(database)
+    process.account.fragment_airtime_s, process.account.pending_count = 2.8, 5
+    await process.renew_lease(0)
+    assert sum(Reservation([], {process.account: 2.8}, 3601).pay_airtime(1) for _ in range(5)) == 3

@@ -72,7 +72,7 @@ def cancel_kept_moves():
 
 
 def ignore_spent_airtime():
-    AirtimeAccount.get_free_s = lambda account, _: account.allowance_s
+    AirtimeAccount.get_free_s = lambda account, *_: account.allowance_s
     AirtimeAccount.can_pay = lambda *_: True
 
 

@@ -1,90 +1,79 @@
-"""The rule by which nodes lease a gateway's legal airtime. Times are on the backend's clock."""
+"""The rule by which nodes lease a gateway's legal airtime. Times are on the backend's clock.
 
+A *spent* charge is for a frame that a gateway has sent, or for an item of the backend that it may send. An
+*assumed* charge is the worst case of frames for which there is no such evidence. Leases divide what the spent
+charges leave, and each node deducts the assumed ones when it pays (journal/assumed-airtime.md).
+"""
+
+from collections.abc import Iterable
 from math import inf
-from operator import sub
 
 from msgspec import Struct
 
 Charge = tuple[float, float]  # A charge is the time until which it counts, and its airtime in seconds.
 
 LEASE_DURATION_S = 600.0
-STATISTICS_DELAY_S = 60.0  # A gateway reports its statistics every 30 s.
-# From this long after a restore, the statistics show every frame that a lost lease has paid for. A group
-# frame is paid for up to 70 s before it is sent.
-_FINAL_MEASUREMENT_DELAY_S = LEASE_DURATION_S + 70 + STATISTICS_DELAY_S
-# Until then, this fraction of the limit is reserved for two nodes that still hold a lost lease.
-_UNMEASURED_FRACTION = 0.3
-
-
-class MeasuredAirtime(Struct, frozen=True):
-    """An upper bound on all that a gateway had sent in a sub-band, from the network server's records."""
-
-    measured_at: float
-    covered_until: float  # A recorded charge that expires by this time is for a frame that `charges` include.
-    charges: list[Charge]
-
-    def sum_covered_s(self, charges: list[Charge], now: float) -> float:
-        return sum(airtime_s for until, airtime_s in charges if now < until <= self.covered_until)
-
-    def compute_unrecorded_s(self, recorded_charges: list[Charge], now: float) -> float:
-        return max(sum_charges(self.charges, now) - self.sum_covered_s(recorded_charges, now), 0.0)
+# Where items expire, a lease pays for no later frame. A group frame is paid for up to 70 s before it is sent.
+LEASE_USE_DURATION_S = LEASE_DURATION_S + 70
+MAX_ITEM_LIFETIME_S = 700.0  # This spans two idle intervals with their jitter.
+# This covers the time from the last read of a queue to the end of the frame, with any RX1 delay.
+TRANSMIT_DELAY_S = 20.0
+FRAME_CHARGE_DURATION_S = TRANSMIT_DELAY_S + 3600
+LEASE_CHARGE_DURATION_S = LEASE_DURATION_S + MAX_ITEM_LIFETIME_S + FRAME_CHARGE_DURATION_S
 
 
 class AirtimeReport(Struct, frozen=True):
-    """What one node has spent of one sub-band of one gateway, and the lease that it requests."""
+    """What one node has charged to one sub-band of one gateway, and the lease that it requests."""
 
     gateway_id: str
     sub_band_hz: int  # This is the lower edge of the sub-band.
     now: float
     limit_s: float  # This limit applies to the charges and leases of all nodes together.
     charges: list[Charge]
+    assumed_charges: list[Charge]
     held_lease_s: float  # The node continues to spend this lease, whether or not it gets an answer.
     requested_lease_s: float
-    lease_charged_until: float  # This is an hour after the last frame that the new lease can pay for.
-    is_leased: bool  # This is false where the network enforces the duty cycle.
-    measured: MeasuredAirtime | None = None
+    is_measurable: bool  # The network server expires items, and can have records of what a gateway has sent.
+
+
+class ProcessAirtime(Struct, frozen=True):
+    """What the database keeps of a node process's latest report."""
+
+    charges: list[Charge]
+    assumed_charges: list[Charge]
+    lease: Charge
 
 
 class AirtimeGrant(Struct, frozen=True):
     lease_s: float  # The lease includes `held_lease_s`.
-    other_charges: list[Charge]  # These are the charges of all other nodes, including their leases.
-    needs_measurement: bool = False  # A new measurement would bound the charges that a restore has lost.
+    other_charges: list[Charge]  # These are the spent charges and the leases of all other processes.
+    other_assumed_charges: list[Charge] = []
+    lost_at: float = -inf  # A restore has lost the charges and leases from before this time.
 
 
 def sum_charges(charges: list[Charge], now: float) -> float:
     return sum(airtime_s for until, airtime_s in charges if now < until)
 
 
-def combine_bounds(bounds: list[list[Charge]], now: float) -> list[Charge]:
-    """Return charges whose sum is, at every time from `now` on, the lowest sum among `bounds`."""
-    times = [now, *sorted({until for charges in bounds for until, _ in charges if now < until})]
-    totals_s = [min(sum_charges(charges, time) for charges in bounds) for time in times]
-    return list(zip(times[1:], map(sub, totals_s, totals_s[1:]), strict=True))
-
-
-def grant_lease(report: AirtimeReport, other_charges: list[Charge], loss_age_s: float = inf) -> AirtimeGrant:
-    """A restore has lost the charges and leases that are older than `loss_age_s`."""
-    needs_measurement = False
-    if report.is_leased and report.lease_charged_until - loss_age_s > report.now:
-        lost_s, needs_measurement = _bound_lost_airtime(report, report.charges + other_charges, loss_age_s)
-        other_charges = [*other_charges, (report.lease_charged_until - loss_age_s, lost_s)]
-    other_charges = [charge for charge in other_charges if charge[0] > report.now]
-    free_s = report.limit_s - sum(airtime_s for _, airtime_s in report.charges + other_charges)
-    return AirtimeGrant(
-        max(report.held_lease_s, min(report.requested_lease_s, free_s)), other_charges, needs_measurement
-    )
-
-
-def _bound_lost_airtime(
-    report: AirtimeReport, recorded_charges: list[Charge], loss_age_s: float
-) -> tuple[float, bool]:
-    """Return the most airtime that `recorded_charges` can lack, and whether a measurement is due."""
-    measured = report.measured
+def grant_lease(
+    report: AirtimeReport, others: Iterable[ProcessAirtime], loss_age_s: float = inf
+) -> tuple[AirtimeGrant, ProcessAirtime]:
+    """Return the grant and what to store. A restore has lost what is older than `loss_age_s`."""
     now = report.now
-    lost_at = now - loss_age_s
-    if measured is None or measured.measured_at < lost_at:
-        return report.limit_s, loss_age_s >= STATISTICS_DELAY_S
-    unrecorded_s = measured.compute_unrecorded_s(recorded_charges, now)
-    if measured.measured_at >= lost_at + _FINAL_MEASUREMENT_DELAY_S:
-        return unrecorded_s, False
-    return unrecorded_s + _UNMEASURED_FRACTION * report.limit_s, loss_age_s >= _FINAL_MEASUREMENT_DELAY_S
+    spent: list[Charge] = []
+    assumed: list[Charge] = []
+    for other in others:
+        spent += other.charges
+        assumed += other.assumed_charges
+        charged_until, lease_s = other.lease
+        used_until = charged_until - LEASE_CHARGE_DURATION_S + LEASE_USE_DURATION_S
+        if report.is_measurable and used_until < now:  # The process has failed to report what it has spent.
+            assumed.append((used_until + FRAME_CHARGE_DURATION_S, lease_s))
+        else:
+            spent.append(other.lease)
+    free_s = report.limit_s - sum_charges(report.charges + spent, now)
+    lease_s = max(report.held_lease_s, min(report.requested_lease_s, free_s))
+    return (
+        AirtimeGrant(lease_s, spent, assumed, now - loss_age_s),
+        ProcessAirtime(report.charges, report.assumed_charges, (now + LEASE_CHARGE_DURATION_S, lease_s)),
+    )

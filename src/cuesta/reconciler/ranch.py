@@ -73,7 +73,7 @@ class RanchReconciler:
             settings, self._dispatcher, self.groups, self.link_survey, self._collars
         )
         self.other_downlinks = (
-            OtherDownlinks(settings, gateways) if settings.reads_downlink_counters else None
+            OtherDownlinks(settings, gateways) if settings.must_enforce_duty_cycle else None
         )
         self._server_events = ServerEvents(settings, gateways, self.downlinks, self.other_downlinks)
         self._encoding = settings.encoding

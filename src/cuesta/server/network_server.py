@@ -59,7 +59,7 @@ class NetworkServer:
         self._has_host_per_ranch = "{" in urlsplit(url or "").netloc
         self._create_probe = partial(ServerProbe, dialect, key=key)
         # Group frames go through the broker, without the server's knowledge.
-        self._has_broker = bool(settings.gateway_broker_url or settings.gateway_broker_urls)
+        self.has_broker = bool(settings.gateway_broker_url or settings.gateway_broker_urls)
         self._tasks = tasks
         self._enqueued_counter = metrics.queue_updates.labels("enqueued")
         self._removed_counter = metrics.queue_updates.labels("removed")
@@ -129,17 +129,16 @@ class NetworkServer:
 
     async def fetch_gateway_hours(
         self, ranch_id: str, gateway_id: str, start: float, end: float
-    ) -> list[GatewayHour]:
+    ) -> list[GatewayHour] | None:
+        """Return None if the server is unavailable, and no hours if it refuses the request."""
         try:
             return await self._queues.fetch_gateway_hours(ranch_id, gateway_id, start, end)
         except NetworkServerError as error:
             self._tasks.record_failure("fetch_gateway_hours", error, ranch_id=ranch_id)
-            return []
+            return None if isinstance(error, NetworkServerUnavailableError | RateLimitedError) else []
 
     async def fetch_gateway_log(self, ranch_id: str, gateway_id: str) -> GatewayLog | None:
-        """Return None if the log cannot be read, or can lack some of the backend's frames."""
-        if self._has_broker:
-            return None
+        """Return None if the log cannot be read."""
         try:
             return await self._queues.fetch_gateway_log(ranch_id, gateway_id)
         except NetworkServerError as error:

@@ -109,7 +109,11 @@ class Gateway:
         if account is None:
             is_enforced = not self._settings.must_enforce_duty_cycle
             account = self.accounts[sub_band] = AirtimeAccount(
-                self.gateway_id, sub_band, is_enforced, self._is_leased
+                self.gateway_id,
+                sub_band,
+                is_enforced,
+                self._is_leased,
+                self._settings.reads_downlink_counters,
             )
         return account
 
@@ -135,6 +139,8 @@ class GatewayLink(Struct):
     last_seen_at: float = 0.0
     # This is the time of the latest uplink for which the gateway was the first choice.
     last_preferred_at: float = 0.0
+    # This says whether the latest conclusive sent event showed that the server uses the gateway, or skips it.
+    is_sender: bool | None = None
     pending_collar_count: int = 0
     pending_fragment_count: int = 0
 
@@ -168,7 +174,6 @@ class RanchGateways(dict[str, GatewayLink]):
 
     def __init__(self, table: GatewayTable) -> None:
         self.table = table
-        self.sender_ids: set[str] = set()  # A sent event has shown that these gateways serve the ranch.
         self.heard_count = 0  # This counts the links with an uplink that this node has handled.
         # This has the latest time of use of each account that must be reported to the other nodes.
         self.account_use_times: dict[AirtimeAccount, float] = {}
@@ -202,5 +207,7 @@ class RanchGateways(dict[str, GatewayLink]):
             self.account_use_times[account] = now
         return account
 
-    def get_free_airtime_s(self, gateway: Gateway, sub_band: SubBand, now: float) -> float:
-        return self.use_account(gateway, sub_band, now).get_free_s(now)
+    def get_free_airtime_s(
+        self, gateway: Gateway, sub_band: SubBand, now: float, is_release: bool = False
+    ) -> float:
+        return self.use_account(gateway, sub_band, now).get_free_s(now, is_release)

@@ -3,22 +3,25 @@
 No event reports a frame without a payload, such as a MAC command, but each advances its device's downlink
 counter. So an uplink counts as answered by one until the counter has been read, after its receive windows. If
 the counter shows a frame, the device's frame log gives its gateway and length. A frame that the log lacks is
-charged to every gateway that may have sent it (journal/unreported-downlinks.md).
+assumed of every gateway that may have sent it (journal/unreported-downlinks.md).
+
+The Things Stack has no such counters, so only the frames that its events report are charged.
 """
 
 from collections import deque
 from collections.abc import Sequence
 from functools import lru_cache
 from itertools import product
+from math import inf
 
 from msgspec import Struct
 
+from cuesta.domain.airtime import FRAME_CHARGE_DURATION_S
 from cuesta.lorawan.events import DownlinkSent, Join, NetworkEvent, Reception, Uplink
 from cuesta.lorawan.regions import REGIONS
 from cuesta.lorawan.server_records import DownlinkCounters, FrameLog
 from cuesta.protocol.fragment import PORT
 from cuesta.reconciler.airtime.gateways import Gateway, RanchGateways
-from cuesta.reconciler.airtime.ledger import FRAME_CHARGE_DURATION_S
 from cuesta.reconciler.airtime.reservation import Reservation, Transmission
 from cuesta.reconciler.links.routes import list_possible_senders
 from cuesta.reconciler.links.windows import Window, find_reported_window, find_window, list_windows
@@ -29,8 +32,9 @@ MAX_DEVICE_COUNT = 200_000
 _MAC_FRAME_PAYLOAD_BYTES = 51  # More than 15 bytes of MAC commands are sent as a payload, on port 0.
 _UPLINKS_PER_HOUR = 12
 _MAX_UPLINKS_PER_HOUR = 3600  # A device waits at least 1 s for RX1. Earlier answers no longer count.
-# Faster frames are short enough for the unleased part of the allowance, and too many for a log read each.
+# Faster or shorter frames are too many for a log read each, so they keep the charge of their worst case.
 _MIN_LOGGED_SPREADING_FACTOR = 10
+_MIN_LOGGED_AIRTIME_S = 0.5
 _MAX_INTERNED_TUPLE_COUNT = 4096
 
 
@@ -41,17 +45,11 @@ class _UnreadUplink(Struct, gc=False):
     gateways: tuple[Gateway, ...]  # The server draws one of these, with weights that only its operator knows.
     windows: tuple[Window, ...]
     reservation: Reservation | None  # This is the reservation of the downlink that should answer the uplink.
+    is_assumed: bool = False  # Its read has failed, so the charge for its answer is durable.
 
     @property
     def window(self) -> Window:
         return self.windows[0]
-
-    def add_unread_airtime(self, sign: int, is_readable: bool = True) -> None:
-        airtime_s = sign * self.window.compute_airtime_s(_MAC_FRAME_PAYLOAD_BYTES)
-        for gateway in () if self.reservation else self.gateways:
-            account = gateway.get_account(self.window.sub_band)
-            charges = account.unread if is_readable else account.unreadable
-            charges.add_charge(self.received_at + FRAME_CHARGE_DURATION_S, airtime_s)
 
 
 class _Device(Struct, gc=False):
@@ -107,11 +105,11 @@ class OtherDownlinks:
         if (uplink.session_id, uplink.frame_counter) == (device.session_id, device.frame_counter):
             return
         if uplink.session_id != device.session_id or not 0 <= device.frame_counter < uplink.frame_counter:
-            device.unread_uplinks = ()  # The unread uplinks stay charged.
+            self._assume_answers(_pop_unread_uplinks(device, inf), received_at)
             device.padded_frames = ()
             device.counters = None if uplink.frame_counter else DownlinkCounters(0, 0)
             device.first_unread_counter = uplink.frame_counter - min(missed_count, _UPLINKS_PER_HOUR)
-            if uplink.frame_counter:
+            if uplink.frame_counter and self._settings.reads_downlink_counters:
                 self.new_dev_euis.append(uplink.dev_eui)
         elif uplink.frame_counter > device.frame_counter + 1:
             device.has_missed_uplinks = True
@@ -124,7 +122,10 @@ class OtherDownlinks:
                 received_at, uplink.received_at, uplink.frame_counter, gateways, windows, reservation
             )
             device.latest_uplink = unread
-            unread.add_unread_airtime(1)
+            if not self._settings.reads_downlink_counters:
+                self._charge_joins(device, received_at)
+                return
+            self._charge_answer(unread, 1)
             if device.unread_uplinks:
                 _pop_unread_uplinks(device, received_at - FRAME_CHARGE_DURATION_S)
             device.unread_uplinks += (unread,)
@@ -132,17 +133,22 @@ class OtherDownlinks:
 
     def record_copy(self, uplink: Uplink, receptions: Sequence[Reception]) -> None:
         """`receptions` are those of all copies of the device's latest uplink."""
-        for unread in self._get_device(uplink.dev_eui).unread_uplinks[-1:]:
-            unread.add_unread_airtime(-1)
-            unread.gateways = self._list_gateways(receptions) or unread.gateways
-            unread.add_unread_airtime(1)
+        device = self._get_device(uplink.dev_eui)
+        if latest := device.latest_uplink:
+            is_unread = device.unread_uplinks[-1:] == (latest,)
+            self._charge_answer(latest, -is_unread)
+            latest.gateways = self._list_gateways(receptions) or latest.gateways
+            self._charge_answer(latest, is_unread)
 
     def record_event(self, event: NetworkEvent, now: float, is_charged: bool = False) -> None:
         """`is_charged` means that `event` reports a frame that its own downlink accounts for."""
         if isinstance(event, Join):
             device = self._get_device(event.dev_eui)
             device.join_count += 1
-            self.due_reads.append((now + READ_DELAY_S, event.dev_eui))
+            if self._settings.reads_downlink_counters:
+                self.due_reads.append((now + READ_DELAY_S, event.dev_eui))
+            else:
+                self._charge_joins(device, now)
         elif isinstance(event, DownlinkSent):
             self._record_sent(self._get_device(event.dev_eui), event, now, is_charged)
 
@@ -183,12 +189,21 @@ class OtherDownlinks:
         uplinks = _pop_unread_uplinks(device, requested_at - READ_DELAY_S)
         end = device.unread_uplinks[0].frame_counter if device.unread_uplinks else device.frame_counter + 1
         uplink_counters = range(device.first_unread_counter, end)[-_MAX_UPLINKS_PER_HOUR:]
+        has_unlocated_fragment = False
         if previous is None:  # The missed uplinks were answered like those of the whole session.
             frame_count = len(uplink_counters) * min(counters.total / max(device.frame_counter, 1), 1.0)
         else:
             frame_count = min(counters.count_frames_since(previous, reported_counters), len(uplink_counters))
-            # A fragment stays charged for as long as its sent event is missing.
-            frame_count -= sum(bool(each.reservation and each.reservation.is_charged) for each in uplinks)
+            # A fragment whose sent event is missing stays charged to every gateway, unless the log has it.
+            reserved = [
+                each.reservation for each in uplinks if each.reservation and each.reservation.is_charged
+            ]
+            has_unlocated_fragment = frame_count > 0 and any(
+                airtime_s > _MIN_LOGGED_AIRTIME_S or account.is_busy(requested_at)
+                for each in reserved
+                for account, airtime_s in each.airtimes_s.items()
+            )
+            frame_count -= len(reserved)
         read = CounterRead(
             device, uplink_counters, uplinks, reported_counters, frame_count, join_count, device.padded_frames
         )
@@ -204,18 +219,17 @@ class OtherDownlinks:
         if previous is None or not device.unread_uplinks:  # `counters` can include a later uplink's answer.
             device.counters = counters
             device.reported_counters = ()
-        if frame_count > 0 or read.join_count or read.padded_frames or needs_log:
+        if frame_count > 0 or read.join_count or read.padded_frames or needs_log or has_unlocated_fragment:
             return read
         for uplink in uplinks:
-            uplink.add_unread_airtime(-1)
+            self._charge_answer(uplink, -1)
         return None
 
-    def record_denied_read(self, dev_eui: str, requested_at: float) -> None:
-        """Record that the API key may not read the device, which is another tenant's."""
+    def record_failed_read(self, dev_eui: str, requested_at: float) -> None:
+        """Assume the worst durably. No read of another tenant's device ever succeeds."""
         device = self._get_device(dev_eui)
-        for uplink in _pop_unread_uplinks(device, requested_at - READ_DELAY_S):
-            uplink.add_unread_airtime(-1)
-            uplink.add_unread_airtime(1, is_readable=False)
+        due = [each for each in device.unread_uplinks if each.received_at <= requested_at - READ_DELAY_S]
+        self._assume_answers(due, requested_at)
         self._charge_joins(device, requested_at)
 
     def charge_frames(self, read: CounterRead, log: FrameLog, now: float) -> None:
@@ -224,12 +238,14 @@ class OtherDownlinks:
         log = log.extend_counters(device.frame_counter, max(read.reported_counters, default=0))
         _refund_padding(read, log)
         for uplink in read.uplinks:
-            uplink.add_unread_airtime(-1)
+            self._charge_answer(uplink, -1)
+        located_counters = self._locate_reserved_frames(read, log)
         joins = [each for each in log.join_accepts if each.timestamp > device.logged_join_timestamp]
         answers = [
             each
             for each in log.answers
             if each.uplink_counter in read.uplink_counters
+            and each.uplink_counter not in located_counters
             and not (each.port and (each.port == PORT or each.counter in read.reported_counters))
         ]
         device.logged_join_timestamp = joins[-1].timestamp if joins else device.logged_join_timestamp
@@ -256,6 +272,42 @@ class OtherDownlinks:
             self._charge_unlocated_frames(device, unlogged_join_count, now)
         else:
             device.join_count += unlogged_join_count
+
+    def _locate_reserved_frames(self, read: CounterRead, log: FrameLog) -> list[int]:
+        """Limit each reservation without a sent event to its logged frame. Return their uplinks' counters."""
+        frames = {each.uplink_counter: each for each in log.answers}
+        counters = []
+        for uplink in read.uplinks:
+            reservation, frame = uplink.reservation, frames.get(uplink.frame_counter)
+            if not (frame and reservation and reservation.is_charged) or reservation.covers_later_uplinks:
+                continue
+            window = find_window(self._settings, frame.channel)
+            if window and 0 <= frame.timestamp - uplink.timestamp < READ_DELAY_S:
+                account = self._gateways.table[frame.gateway_id].get_account(window.sub_band)
+                reservation.limit_airtimes({account: window.compute_airtime_s(frame.payload_bytes)})
+                counters.append(uplink.frame_counter)
+        return counters
+
+    def _charge_answer(self, uplink: _UnreadUplink, sign: int) -> None:
+        """Add or revert the charge for the MAC commands that may have answered `uplink`."""
+        if not sign or (uplink.reservation and not uplink.is_assumed):
+            return
+        airtime_s = sign * uplink.window.compute_airtime_s(_MAC_FRAME_PAYLOAD_BYTES)
+        for gateway in uplink.gateways:
+            account = gateway.get_account(uplink.window.sub_band)
+            if uplink.is_assumed:
+                account.charge_other_frames(uplink.received_at, airtime_s, is_assumed=True)
+            else:
+                account.unread.add_charge(uplink.received_at + FRAME_CHARGE_DURATION_S, airtime_s)
+
+    def _assume_answers(self, uplinks: Sequence[_UnreadUplink], now: float) -> None:
+        for uplink in uplinks:
+            if not (uplink.is_assumed or (uplink.reservation and uplink.reservation.is_charged)):
+                self._charge_answer(uplink, -1)
+                uplink.is_assumed = True
+                self._charge_answer(uplink, 1)
+                for gateway in uplink.gateways:
+                    self._gateways.use_account(gateway, uplink.window.sub_band, now)
 
     def _charge_joins(self, device: _Device, now: float) -> None:
         """Charge the join accepts at their worst, once an uplink has shown the device's gateways."""
@@ -294,23 +346,31 @@ class OtherDownlinks:
         for unread in device.unread_uplinks[-1:]:
             if 0 <= event.sent_at - unread.timestamp < READ_DELAY_S:  # An uplink has at most one answer.
                 device.unread_uplinks = device.unread_uplinks[:-1]
-                unread.add_unread_airtime(-1)
-        if is_charged:
+                self._charge_answer(unread, -1)
+        # Where items do not expire, an earlier owner's reservation covers every way of sending its item.
+        if is_charged or (event.is_own(PORT) and not self._settings.profile.can_expire_items):
             return
         latest = device.latest_uplink
         if event.gateway_id and (window := find_reported_window(self._settings, event)):
             routes = [(self._gateways.table[event.gateway_id], window)]
         else:
             routes = list(product(latest.gateways, latest.windows)) if latest else []
-        for gateway, window in routes:
+        # The event omits the payload's length, so only an empty frame on the likeliest route is spent.
+        for index, (gateway, window) in enumerate(routes):
             account = self._gateways.use_account(gateway, window.sub_band, now)
-            # The event omits the payload's length.
-            account.charge_other_frames(now, window.compute_airtime_s(window.payload_limit))
+            spent_s = 0.0 if index else window.compute_airtime_s(0)
+            if spent_s:
+                account.charge_other_frames(now, spent_s)
+            account.charge_other_frames(
+                now, window.compute_airtime_s(window.payload_limit) - spent_s, is_assumed=True
+            )
 
     def _charge_gateways(self, gateways: Sequence[Gateway], window: Window, now: float, count: float) -> None:
         for gateway in gateways:
             account = self._gateways.use_account(gateway, window.sub_band, now)
-            account.charge_other_frames(now, count * window.compute_airtime_s(_MAC_FRAME_PAYLOAD_BYTES))
+            account.charge_other_frames(
+                now, count * window.compute_airtime_s(_MAC_FRAME_PAYLOAD_BYTES), is_assumed=True
+            )
 
 
 def _refund_padding(read: CounterRead, log: FrameLog) -> None:

@@ -5,8 +5,10 @@ from typing import ClassVar
 
 from msgspec import Struct
 
+from cuesta.domain.airtime import FRAME_CHARGE_DURATION_S
+from cuesta.lorawan.events import Uplink
 from cuesta.reconciler.airtime.gateways import Gateway
-from cuesta.reconciler.airtime.ledger import FRAME_CHARGE_DURATION_S, AirtimeAccount
+from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.airtime.transmit_schedule import Frame
 from cuesta.reconciler.links.windows import Window
 
@@ -42,6 +44,8 @@ class Reservation(Struct, gc=False):
     candidates: Sequence[Gateway] = ()  # The server chooses among these gateways. A group frame has none.
     is_delayed: bool = False  # The write is delayed to select RX2.
     covers_later_uplinks: bool = False
+    uplink: Uplink | None = None  # The downlink should answer this uplink.
+    is_emergency: bool = False  # The downlink is for an emergency release.
     is_paid: bool = False
     is_released: bool = False
 
@@ -57,7 +61,10 @@ class Reservation(Struct, gc=False):
             transmission.gateway.schedule.add_frame(transmission.frame)
 
     def fits_accounts(self, now: float) -> bool:
-        return all(airtime_s <= account.get_free_s(now) for account, airtime_s in self.airtimes_s.items())
+        return all(
+            airtime_s <= account.get_free_s(now, self.is_emergency)
+            for account, airtime_s in self.airtimes_s.items()
+        )
 
     def limit_airtimes(self, limits_s: dict[AirtimeAccount, float]) -> None:
         """Revert what is charged beyond `limits_s`."""
@@ -76,7 +83,7 @@ class Reservation(Struct, gc=False):
         for account, airtime_s in self.airtimes_s.items():
             account.unpaid_airtime_s = airtime_s
         self.is_paid = all(
-            account.can_pay(airtime_s, now, reserve_fraction)
+            account.can_pay(airtime_s, now, reserve_fraction, self.is_emergency)
             for account, airtime_s in self.airtimes_s.items()
         )
         if self.is_paid:

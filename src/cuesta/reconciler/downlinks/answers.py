@@ -10,11 +10,12 @@ from math import inf
 
 from msgspec import Struct
 
+from cuesta.domain.airtime import FRAME_CHARGE_DURATION_S, MAX_ITEM_LIFETIME_S
 from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
 from cuesta.lorawan.events import QueueUpdate, Reception, Uplink
 from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PORT
 from cuesta.reconciler.airtime.gateways import Gateway, RanchGateways
-from cuesta.reconciler.airtime.ledger import FRAME_CHARGE_DURATION_S, MAX_ITEM_LIFETIME_S, AirtimeAccount
+from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.airtime.reservation import Reservation, build_reservation
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.machine import Downlink, FragmentKey, Signal
@@ -40,6 +41,7 @@ class Answer(Struct, gc=False):
     candidates: Sequence[Reception]  # The network server considers these receptions, in this order.
     gateways: Sequence[Gateway]  # These are the gateways of `candidates`.
     routes: Sequence[Route] = ()  # There are none if no gateway has capacity.
+    is_release: bool = False  # The answer is for an emergency release.
 
 
 class Answers:
@@ -60,20 +62,13 @@ class Answers:
     def request_leases(self, collar: CollarState, now: float) -> None:
         """Mark the accounts for an answer to `collar` as used, so that they are leased before its uplink."""
         gateways = self._gateways
-        self.record_release(collar, now)
         for reception in collar.receptions if gateways.table.is_leased else ():
             for window in list_slowest_windows(self._settings):
                 account = gateways.use_account(gateways.table[reception.gateway_id], window.sub_band, now)
                 # The smallest lease, like the reserve, is less than one slow fragment.
                 airtime_s = compute_downlink_airtime_s(MAX_FRAGMENT_BYTES, DataRate(collar.spreading_factor))
                 account.unpaid_airtime_s = max(account.unpaid_airtime_s, airtime_s)
-
-    def record_release(self, collar: CollarState, now: float) -> None:
-        """Tell the accounts of its gateways if `collar` awaits the urgent removal of its fence."""
-        if any(each.urgent and not each.fence.rings for each in collar.record.assignments[:1]):
-            for reception in collar.receptions:
-                for account in self._gateways.table[reception.gateway_id].accounts.values():
-                    account.release_needed_at = now
+                account.fragment_airtime_s = max(account.fragment_airtime_s, airtime_s)
 
     def add_downlink(self, answer: Answer, payload: bytes, fragment: FragmentKey | None = None) -> bool:
         """Return False if `payload` must not be enqueued, because it could exceed a duty cycle."""
@@ -91,7 +86,12 @@ class Answers:
         if must_enforce:
             can_expire = self._settings.profile.can_expire_items
             downlink.set_lifetime(self._lifetime_s if can_expire else MAX_ITEM_LIFETIME_S)
-            min_snr_db = compute_min_sender_snr_db(answer.uplink, self._gateways.sender_ids)
+            reservation.uplink, reservation.is_emergency = answer.uplink, answer.is_release
+            min_snr_db = (
+                -inf
+                if self._settings.profile.tries_all_gateways
+                else compute_min_sender_snr_db(answer.uplink, self._gateways, answer.is_release)
+            )
             reservation.airtimes_s = self._bound_airtimes(
                 answer.collar, len(payload), not can_expire, min_snr_db
             )
@@ -139,7 +139,9 @@ class Answers:
             item.set_lifetime(self._lifetime_s)
             item.success_probability = answer.routes[0].success_probability
             charged_until = item.write_deadline + FRAME_CHARGE_DURATION_S
-            item.reservation = Reservation((), airtimes_s, charged_until, covers_later_uplinks=True)
+            item.reservation = Reservation(
+                (), airtimes_s, charged_until, covers_later_uplinks=True, is_emergency=answer.is_release
+            )
             queue = self._tracker.add_answer(item, due_at=item.decided_at)
             queue.advance_items += (item,)
             queue.advance_frame_counter = answer.uplink.frame_counter + 1

@@ -21,7 +21,7 @@ from cuesta.reconciler.downlinks.machine import (
 )
 from cuesta.reconciler.downlinks.sent_events import SENT_EVENT_TIMEOUT_S
 from cuesta.reconciler.downlinks.tracker import DownlinkTracker
-from cuesta.reconciler.links.routes import list_candidates
+from cuesta.reconciler.links.routes import list_candidates, record_skipped_gateways
 from cuesta.reconciler.links.windows import compute_charge_s, find_reported_window, list_windows
 from cuesta.reconciler.settings import DeliverySettings
 
@@ -44,11 +44,10 @@ class ServerEvents:
         """Return whether `event` is that of a downlink of this node."""
         self._sent_events.are_enabled = True
         if event.gateway_id:
-            self._gateways.sender_ids.add(event.gateway_id)
+            self._gateways[event.gateway_id].is_sender = True
         if not event.is_own(PORT):
-            # Where counters are read, OtherDownlinks charges the frame. The event omits its length.
             if not self._settings.reads_downlink_counters:
-                charge_capacity(self._locate_unreserved_frame(collar, event, MAX_FRAGMENT_BYTES, now))
+                self._record_other_frame(collar, event, now)
             return False
         queue = self._tracker.get_queue(event.dev_eui)
         if any(each.sent_timestamp == event.sent_at for each in queue.downlinks):
@@ -81,6 +80,14 @@ class ServerEvents:
         if is_charged and transmissions and self._other_downlinks:
             self._other_downlinks.record_own_frame(event.dev_eui, transmissions[0], downlink.payload_bytes)
         return True
+
+    def _record_other_frame(self, collar: CollarState, event: DownlinkSent, now: float) -> None:
+        """`event` omits the length. Where the backend keeps the duty cycle, OtherDownlinks charges it."""
+        for each in self._locate_unreserved_frame(collar, event, MAX_FRAGMENT_BYTES, now):
+            if self._other_downlinks:
+                each.gateway.schedule.add_frame(each.frame)
+            else:
+                charge_capacity([each])
 
     def record_failure(self, event: DownlinkFailed) -> None:
         # An expired item may have been sent, if the gateway's acknowledgement was lost.
@@ -124,6 +131,8 @@ class ServerEvents:
     ) -> Transmission:
         """Return the frame of a downlink that answered its own uplink, and learn from it."""
         routes = reservation.transmissions
+        if reservation.uplink and event.gateway_id:
+            record_skipped_gateways(reservation.uplink, self._gateways, event.gateway_id)
         gateway = self._gateways.table[event.gateway_id] if event.gateway_id else routes[0].gateway
         window = next((route for route in routes if route.gateway is gateway), routes[0]).window
         if not self._settings.basics_station:  # ChirpStack reports the first window for such a gateway.

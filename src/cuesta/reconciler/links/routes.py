@@ -8,7 +8,7 @@ an item that is enqueued too late for RX1, which lets distant gateways share a h
 (journal/selecting-rx2.md).
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from math import inf
 
 from cuesta.lorawan.events import PathRank, Reception, Uplink
@@ -54,18 +54,36 @@ def list_possible_senders(receptions: Sequence[Reception]) -> list[Reception]:
     return [reception for reception in receptions if reception.rank is not PathRank.NEVER]
 
 
-def compute_min_sender_snr_db(uplink: Uplink, sender_ids: Collection[str]) -> float:
-    """Return the SNR below which ChirpStack is certain to prefer one of `sender_ids`, which it does not skip.
+def compute_min_sender_snr_db(uplink: Uplink, gateways: RanchGateways, is_release: bool) -> float:
+    """Return the SNR below which ChirpStack is certain to prefer a gateway that it does not skip.
 
-    It averages a gateway's antennas, so the worst one is a lower bound.
+    A release does not wait for a sent event to show that a gateway is not skipped.
     """
-    worst_snrs_db = [
-        min(other.snr_db for other in uplink.receptions if other.gateway_id == each.gateway_id)
-        for each in uplink.receptions
-        if each.gateway_id in sender_ids
-    ]
-    preferred_snr_db = REQUIRED_SNR_DB[uplink.spreading_factor] + _PREFERRED_MARGIN_DB
-    return min(preferred_snr_db, max(worst_snrs_db, default=-inf))
+    accepted_states = (True, None) if is_release else (True,)
+    return max(
+        (
+            _compute_outranked_snr_db(uplink, each.gateway_id)
+            for each in uplink.receptions
+            if (link := gateways.get(each.gateway_id)) and link.is_sender in accepted_states
+        ),
+        default=-inf,
+    )
+
+
+def record_skipped_gateways(uplink: Uplink, gateways: RanchGateways, sender_id: str) -> None:
+    """Record the gateways that ChirpStack should have preferred to `sender_id`, which answered `uplink`."""
+    snr_db = max((each.snr_db for each in uplink.receptions if each.gateway_id == sender_id), default=inf)
+    for each in uplink.receptions:
+        if (link := gateways.get(each.gateway_id)) and snr_db < _compute_outranked_snr_db(
+            uplink, each.gateway_id
+        ):
+            link.is_sender = False
+
+
+def _compute_outranked_snr_db(uplink: Uplink, gateway_id: str) -> float:
+    """ChirpStack averages a gateway's antennas, so the worst one is a lower bound."""
+    worst_snr_db = min(each.snr_db for each in uplink.receptions if each.gateway_id == gateway_id)
+    return min(REQUIRED_SNR_DB[uplink.spreading_factor] + _PREFERRED_MARGIN_DB, worst_snr_db)
 
 
 class Router:
@@ -94,19 +112,20 @@ class Router:
         payload_bytes: int,
         now: float,
         may_delay: bool,
+        is_release: bool = False,
     ) -> list[Route]:
         """List the routes that a downlink may take; none if it would be refused or could break a limit."""
         gateways = (self._table[reception.gateway_id] for reception in candidates)
         if not self._is_enforced and any(each.get_free_frame_count(now) < 1 for each in gateways):
             return []
-        routes = self._list_routes(candidates, windows, payload_bytes, now)
+        routes = self._list_routes(candidates, windows, payload_bytes, now, is_release)
         if not (routes and self._rx1_delay_s and may_delay):
             return routes
         route = routes[0]
         must_wait = self._would_overtake(route, candidates, now)
         best_window, _ = self.select_window(route.reception, windows)
         if must_wait or route.window.offset_s < best_window.offset_s:
-            rx2_routes = self._list_routes(candidates, windows[-1:], payload_bytes, now)
+            rx2_routes = self._list_routes(candidates, windows[-1:], payload_bytes, now, is_release)
             if rx2_routes and (must_wait or rx2_routes[0].success_probability > route.success_probability):
                 rx2_routes[0].enqueue_delay_s = self._rx1_delay_s + _RX2_ENQUEUE_OFFSET_S
                 return rx2_routes
@@ -128,11 +147,16 @@ class Router:
         return False
 
     def _list_routes(
-        self, candidates: Sequence[Reception], windows: Sequence[Window], payload_bytes: int, now: float
+        self,
+        candidates: Sequence[Reception],
+        windows: Sequence[Window],
+        payload_bytes: int,
+        now: float,
+        is_release: bool,
     ) -> list[Route]:
         routes = []
         for reception in candidates:
-            if route := self._find_route(reception, windows, payload_bytes, now):
+            if route := self._find_route(reception, windows, payload_bytes, now, is_release):
                 frame = route.frame
                 if route.gateway.schedule.breaks_off_time(frame, route.window.gateway_off_time_factor):
                     return []  # The server would schedule the frame, and the gateway would drop it.
@@ -146,13 +170,18 @@ class Router:
         return routes
 
     def _find_route(
-        self, reception: Reception, windows: Sequence[Window], payload_bytes: int, now: float
+        self,
+        reception: Reception,
+        windows: Sequence[Window],
+        payload_bytes: int,
+        now: float,
+        is_release: bool,
     ) -> Route | None:
         gateway = self._table[reception.gateway_id]
         if gateway.get_free_frame_count(now + windows[-1].offset_s) < 1:
             return None  # This is the usual case during a rollout. An earlier window has no more free frames.
         slot_counts = [
-            max(self._gateways.get_free_airtime_s(gateway, window.sub_band, now), 0)
+            max(self._gateways.get_free_airtime_s(gateway, window.sub_band, now, is_release), 0)
             // window.compute_airtime_s(payload_bytes)
             for window in windows
         ]

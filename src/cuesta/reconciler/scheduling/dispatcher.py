@@ -143,8 +143,8 @@ class Dispatcher:
     def offer_fragment(
         self, delivery: Delivery, uplink: Uplink, receptions: Sequence[Reception], arrived_at: float
     ) -> WaitingReason:
-        self.answers.record_release(delivery.collar, delivery.collar.uplink_at)
         answer = self._prepare_answer(delivery.collar, uplink, receptions, arrived_at)
+        answer.is_release = delivery.assignment.urgent and not delivery.assignment.fence.rings
         if answer.windows:
             self.limit_payload(delivery, answer.windows)
         transfer = delivery.plan.transfer
@@ -176,7 +176,12 @@ class Dispatcher:
     def _predict_routes(self, delivery: Delivery, answer: Answer, may_delay: bool) -> None:
         payload_bytes = delivery.plan.payload_bytes
         answer.routes = self.router.predict_routes(
-            answer.candidates, answer.windows, payload_bytes, delivery.collar.uplink_at, may_delay
+            answer.candidates,
+            answer.windows,
+            payload_bytes,
+            delivery.collar.uplink_at,
+            may_delay,
+            answer.is_release,
         )
         if (gateway := delivery.gateway) and (answer.routes or not gateway.duty_cycle_interval_s.value):
             interval_s = 1 / compute_duty_cycle_rate(self._settings, answer.windows, payload_bytes)

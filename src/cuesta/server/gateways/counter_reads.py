@@ -9,7 +9,7 @@ from math import ceil
 from zlib import crc32
 
 from cuesta.domain.clock import Clock
-from cuesta.integrations.errors import NetworkServerError, PermissionDeniedError
+from cuesta.integrations.errors import NetworkServerError
 from cuesta.lorawan.events import NetworkEvent, Uplink
 from cuesta.lorawan.server_records import DownlinkCounters
 from cuesta.reconciler.airtime.other_downlinks import CounterRead, OtherDownlinks
@@ -49,7 +49,7 @@ class CounterReads:
 
     def record_unknown_device(self, ranch_id: str, event: NetworkEvent) -> None:
         """Account for a device that shares an application with collars, and is not registered."""
-        if not self._settings.reads_downlink_counters:
+        if not self._settings.must_enforce_duty_cycle:
             return
         if ranch_id not in self._ranches.gateways:
             ranch_id = ""
@@ -100,12 +100,9 @@ class CounterReads:
         for dev_eui, result in zip(dev_euis, results, strict=True):
             # The batcher must still be able to resolve `result` if this task is cancelled.
             counters = await asyncio.shield(result)
-            if isinstance(counters, NetworkServerError):
-                if isinstance(counters, PermissionDeniedError) and downlinks is self._unknown_devices.get(
-                    ranch_id
-                ):
-                    downlinks.record_denied_read(dev_eui, now)
-            elif counters and (read := downlinks.record_counters(dev_eui, counters, now)):
+            if not isinstance(counters, DownlinkCounters):
+                downlinks.record_failed_read(dev_eui, now)
+            elif read := downlinks.record_counters(dev_eui, counters, now):
                 log_reads.append(self._tasks.start(charge_frames(dev_eui, read)))
         if log_reads:
             await asyncio.wait(log_reads)

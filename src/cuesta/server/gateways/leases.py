@@ -6,10 +6,10 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from uuid import uuid4
 
-from cuesta.domain.airtime import LEASE_DURATION_S
+from cuesta.domain.airtime import LEASE_CHARGE_DURATION_S, LEASE_DURATION_S
 from cuesta.domain.clock import Clock
 from cuesta.domain.report_order import MAX_WEBHOOK_LATENCY_S
-from cuesta.reconciler.airtime.ledger import LEASE_CHARGE_DURATION_S, RESERVE_FRACTION, AirtimeAccount
+from cuesta.reconciler.airtime.ledger import RESERVE_FRACTION, AirtimeAccount
 from cuesta.reconciler.airtime.reservation import Reservation
 from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.batching import Batcher
@@ -57,7 +57,11 @@ class AirtimeLeases:
     async def report_airtime(self) -> None:
         """Report the accounts that are due, and give up the leases of those that are no longer used."""
         await self.renew_reserve()
-        active_ranch_ids = {ranch.ranch_id for ranch in self._ranches.list_all() if ranch.is_active}
+        pending_counts = {
+            ranch.ranch_id: ranch.reconciler.pending_count
+            for ranch in self._ranches.list_all()
+            if ranch.is_active
+        }
         due: dict[AirtimeAccount, str] = {}
         in_use: set[AirtimeAccount] = set()
         for ranch_id, gateways in self._ranches.gateways.items():
@@ -65,10 +69,11 @@ class AirtimeLeases:
             scanned_at = self._scan_times.get(ranch_id, 0.0)
             self._scan_times[ranch_id] = now - MAX_WEBHOOK_LATENCY_S
             for account, used_at in list(gateways.account_use_times.items()):
-                if ranch_id not in active_ranch_ids or now > used_at + LEASE_DURATION_S:
+                if ranch_id not in pending_counts or now > used_at + LEASE_DURATION_S:
                     del gateways.account_use_times[account]
                     due[account] = ranch_id
                     continue
+                account.pending_count = pending_counts[ranch_id] + account.pending_count * (account in in_use)
                 in_use.add(account)
                 if account.needs_report(now, used_at) or (
                     used_at >= scanned_at and account.is_lease_low(now)
@@ -93,12 +98,10 @@ class AirtimeLeases:
 
     async def release_leases(self) -> None:
         """Leave all unspent airtime to the other nodes. Call after the last enqueue."""
-        due = {
-            account: ranch_id
-            for ranch_id, gateways in self._ranches.gateways.items()
-            for link in gateways.values()
-            for account in link.gateway.accounts.values()
-        }
+        due: dict[AirtimeAccount, str] = {}
+        for ranch_id, gateways in self._ranches.gateways.items():
+            linked = [account for link in gateways.values() for account in link.gateway.accounts.values()]
+            due |= dict.fromkeys([*linked, *gateways.account_use_times], ranch_id)
         has_reserve = self._reserve_fraction > 0
         self._reserve_fraction = 0.0
         await self._exchange_batches(due, in_use=set())

@@ -102,8 +102,11 @@ class GatewayLinks:
 
     async def _load_gateways(self, ranch_ids: list[str]) -> None:
         states = await links.list_gateway_states(self._database, ranch_ids) if ranch_ids else []
-        for ranch_id, gateway_id, last_seen_at, learned_limit in states:
-            gateway = self._ranches.gateways[ranch_id][gateway_id].gateway
+        for ranch_id, gateway_id, last_seen_at, learned_limit, is_sender in states:
+            link = self._ranches.gateways[ranch_id][gateway_id]
+            if link.is_sender is None:
+                link.is_sender = is_sender
+            gateway = link.gateway
             gateway.last_seen_at = max(gateway.last_seen_at, last_seen_at)
             if learned_limit:
                 gateway.limit_estimator.restore_limit(learned_limit)
@@ -121,4 +124,5 @@ def _build_contact(ranch_id: str, link: GatewayLink) -> links.GatewayContact:
         longitude,
         latitude,
         (0 if estimator.limit == inf else int(estimator.limit)) if estimator.has_evidence else None,
+        link.is_sender,
     )

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from uuid import UUID
 
-from cuesta.domain.airtime import AirtimeGrant, AirtimeReport, Charge, grant_lease
+from cuesta.domain.airtime import AirtimeGrant, AirtimeReport, ProcessAirtime, grant_lease
 from cuesta.protocol.capabilities import MIN_DOWNLINK_BYTES, Capabilities
 from cuesta.storage.connection.database import Database
 
@@ -25,12 +25,14 @@ _SELECT_OTHER_CHARGES = """
         DELETE FROM airtime_charges c USING batch b
         WHERE (c.gateway_id, c.sub_band_hz) = (b.gateway_id, b.sub_band_hz) AND now >= ALL (expiry_times)
     )
-    SELECT gateway_id, sub_band_hz, expiry_times, airtimes_s
+    SELECT gateway_id, sub_band_hz, expiry_times, airtimes_s, assumed_expiry_times, assumed_airtimes_s
     FROM batch JOIN airtime_charges USING (gateway_id, sub_band_hz) WHERE process_id <> $4
 """
 _REPLACE_CHARGES = """
-    INSERT INTO airtime_charges VALUES ($1, $2, $3, $4, $5) ON CONFLICT (gateway_id, sub_band_hz, process_id)
-    DO UPDATE SET expiry_times = excluded.expiry_times, airtimes_s = excluded.airtimes_s
+    INSERT INTO airtime_charges VALUES ($1, $2, $3, $4, $5, $6, $7)
+    ON CONFLICT (gateway_id, sub_band_hz, process_id) DO UPDATE SET
+        expiry_times = excluded.expiry_times, airtimes_s = excluded.airtimes_s,
+        assumed_expiry_times = excluded.assumed_expiry_times, assumed_airtimes_s = excluded.assumed_airtimes_s
 """
 
 
@@ -40,19 +42,25 @@ async def exchange_airtime(
     """Replace the process's charges with those of `reports` and its new leases."""
     keys = [(report.gateway_id, report.sub_band_hz) for report in reports]
     gateway_ids, sub_bands_hz = zip(*keys, strict=True)
-    other_charges: defaultdict[tuple[str, int], list[Charge]] = defaultdict(list)
+    others: defaultdict[tuple[str, int], list[ProcessAirtime]] = defaultdict(list)
     async with database.write(reuses_plans=True) as connection:
         await connection.execute(_LOCK_GATEWAYS, gateway_ids)
-        for gateway_id, sub_band_hz, expiry_times, airtimes_s in await connection.fetch(
+        for row in await connection.fetch(
             _SELECT_OTHER_CHARGES, gateway_ids, sub_bands_hz, [report.now for report in reports], process_id
         ):
-            other_charges[gateway_id, sub_band_hz] += zip(expiry_times, airtimes_s, strict=True)
+            *charges, lease = zip(row["expiry_times"], row["airtimes_s"], strict=True)
+            assumed = zip(row["assumed_expiry_times"] or (), row["assumed_airtimes_s"] or (), strict=True)
+            others[row["gateway_id"], row["sub_band_hz"]].append(
+                ProcessAirtime(charges, list(assumed), lease)
+            )
         loss_age_s = await connection.fetchval(_SELECT_LOSS_AGE)
         grants, rows = [], []
         for key, report in zip(keys, reports, strict=True):
-            grants.append(grant := grant_lease(report, other_charges[key], loss_age_s))
-            charges = [*report.charges, (report.lease_charged_until, grant.lease_s)]
-            rows.append((*key, process_id, *zip(*charges, strict=True)))
+            grant, stored = grant_lease(report, others[key], loss_age_s)
+            grants.append(grant)
+            spent_columns = zip(*stored.charges, stored.lease, strict=True)
+            assumed_columns = list(zip(*stored.assumed_charges, strict=True)) or [(), ()]
+            rows.append((*key, process_id, *spent_columns, *assumed_columns))
         await connection.executemany(_REPLACE_CHARGES, rows)
     return grants
 

@@ -22,11 +22,13 @@ class GatewayContact(NamedTuple):
     longitude: float | None
     latitude: float | None
     learned_downlink_limit: int | None  # This is 0 for no limit, and None if this node has no evidence.
+    is_sender: bool | None = None  # The server uses the gateway for the ranch. None means no evidence.
 
 
 _BATCH = """
-    unnest($1::text[], $2::text[], $3::float8[], $4::float8[], $5::float8[], $6::float8[], $7::int4[])
-    AS batch (ranch_id, gateway_id, seen_at, preferred_at, longitude, latitude, downlink_limit)
+    unnest($1::text[], $2::text[], $3::float8[], $4::float8[], $5::float8[], $6::float8[], $7::int4[],
+        $8::bool[])
+    AS batch (ranch_id, gateway_id, seen_at, preferred_at, longitude, latitude, downlink_limit, is_sender)
 """
 _UPSERT_GATEWAYS = f"""
     INSERT INTO gateways AS stored (gateway_id, last_seen_at, reported_location, learned_downlink_limit)
@@ -39,11 +41,13 @@ _UPSERT_GATEWAYS = f"""
         learned_downlink_limit = coalesce(excluded.learned_downlink_limit, stored.learned_downlink_limit)
 """
 _UPSERT_LINKS = f"""
-    INSERT INTO gateway_links AS stored (ranch_id, gateway_id, last_seen_at, last_preferred_at, last_location)
-    SELECT ranch_id, gateway_id, seen_at, preferred_at, coalesce(g.location, g.reported_location)
+    INSERT INTO gateway_links AS stored
+        (ranch_id, gateway_id, last_seen_at, last_preferred_at, last_location, is_sender)
+    SELECT ranch_id, gateway_id, seen_at, preferred_at, coalesce(g.location, g.reported_location), is_sender
     FROM {_BATCH} JOIN ranches USING (ranch_id) JOIN gateways g USING (gateway_id) ORDER BY 1, 2
     ON CONFLICT (ranch_id, gateway_id) DO UPDATE SET
         last_location = excluded.last_location,
+        is_sender = coalesce(excluded.is_sender, stored.is_sender),
         last_seen_at = greatest(stored.last_seen_at, excluded.last_seen_at),
         last_preferred_at = greatest(stored.last_preferred_at, excluded.last_preferred_at)
 """
@@ -87,11 +91,11 @@ async def write_gateway_contacts(database: Database, contacts: Sequence[GatewayC
 
 async def list_gateway_states(
     database: Database, ranch_ids: Sequence[str]
-) -> list[tuple[str, str, float, int]]:
-    """List the ranch id, gateway id, last contact and learned limit (or 0) of each link of `ranch_ids`."""
+) -> list[tuple[str, str, float, int, bool | None]]:
+    """List the ranch id, gateway id, last contact, learned limit (or 0) and `is_sender` of each link."""
     rows = await database.fetch(
         """
-        SELECT ranch_id, gateway_id, g.last_seen_at, coalesce(learned_downlink_limit, 0)
+        SELECT ranch_id, gateway_id, g.last_seen_at, coalesce(learned_downlink_limit, 0), is_sender
         FROM gateway_links JOIN gateways g USING (gateway_id) WHERE ranch_id = ANY ($1)
         """,
         ranch_ids,
