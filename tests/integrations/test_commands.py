@@ -113,6 +113,19 @@ async def test_tts_check_fails_for_a_key_that_cannot_deliver_fences(tts, right):
     assert findings[0]["value"] == f"the key lacks {right}"
 
 
+async def test_tts_check_fails_if_the_nodes_must_keep_the_duty_cycle(tts):
+    exit_code, findings = await run_command("tts", tts, *SETUP, "--no-network-enforces-duty-cycle")
+    assert (exit_code, list(get_advice(findings))) == (1, ["Duty cycle"])
+
+
+@pytest.mark.parametrize("options", [[], ["--basics-station"], ["--region", "US915"]])
+async def test_chirpstack_check_needs_records_only_if_the_nodes_keep_the_duty_cycle(chirpstack, options):
+    chirpstack.add_device("00C0FFEE00000011", {})
+    chirpstack.devices[0].last_seen_at.GetCurrentTime()
+    _, findings = await run_command("chirpstack", chirpstack, *SETUP, *options)
+    assert list(get_advice(findings)) == ([] if options else ["Device frame logs"])
+
+
 async def test_tts_check_accepts_a_key_with_only_the_traffic_rights(tts):
     await run_command("tts", tts, *SETUP)
     tts.application_rights.remove("RIGHT_APPLICATION_DEVICES_READ")

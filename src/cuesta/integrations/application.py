@@ -34,6 +34,9 @@ class Application(Protocol):
     async def check_settings(self, rx2_spreading_factor: int, webhook_token: str | None) -> list[Finding]:
         """Both parameters are settings of the backend nodes. `webhook_token` is None if it is unknown."""
 
+    async def check_airtime_records(self) -> list[Finding]:
+        """Check what the nodes need of the server if they keep the duty cycle themselves."""
+
 
 def read_decoder_script() -> str:
     """Return the TS013 payload decoder, which both servers can run."""

@@ -127,9 +127,12 @@ class ChirpStackMock:
         self.server = grpc.server(ThreadPoolExecutor(128))
         api.add_DeviceServiceServicer_to_server(DeviceService(self), self.server)
         api.add_ApplicationServiceServicer_to_server(ApplicationService(), self.server)
-        api.add_InternalServiceServicer_to_server(InternalService(self), self.server)
+        self.add_services()
         self.url = f"http://127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}"
         self.server.start()
+
+    def add_services(self):
+        api.add_InternalServiceServicer_to_server(InternalService(self), self.server)
 
     def build_variables(self):
         return {
@@ -198,6 +201,7 @@ def append_log_entry(device, description, payload, tx_info, gateway_id=None):
                 "phy_payload": {"mhdr": {"f_type": description, "major": "LoRaWANR1"}, "payload": payload},
                 "tx_info": tx_info,
             }
+            | ({} if gateway_id else {"rx_info": [{"gatewayId": each} for each, _ in device.receptions]})
         ),
     )
     entry.time.GetCurrentTime()

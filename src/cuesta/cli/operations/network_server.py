@@ -28,6 +28,7 @@ from cuesta.integrations.dialect import Dialect, validate_base_url
 from cuesta.integrations.findings import Finding
 from cuesta.integrations.gateway_names import fetch_gateway_names
 from cuesta.integrations.management import open_application
+from cuesta.lorawan.regions import RegionName
 from cuesta.plurals import format_count
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.schema.base import convert_validation_errors, summarize_errors
@@ -43,14 +44,16 @@ _WEBHOOK_TOKEN_OPTION = typer.Option(envvar="CUESTA_WEBHOOK_TOKEN", help="The no
 _RegionFileOption = Annotated[
     Path | None, typer.Option(help="ChirpStack's region configuration, such as region_eu868.toml.")
 ]
-_RxWindowOption = Annotated[
-    int, typer.Option(min=0, max=2, envvar="CUESTA_RX_WINDOW", help="The value that the backend nodes use.")
+_NODE_VALUE_HELP = "The value that the backend nodes use."
+_RegionOption = Annotated[RegionName, typer.Option(envvar="CUESTA_REGION", help=_NODE_VALUE_HELP)]
+_BasicsStationOption = Annotated[bool, typer.Option(envvar="CUESTA_BASICS_STATION", help=_NODE_VALUE_HELP)]
+_EnforcementOption = Annotated[
+    bool | None, typer.Option(envvar="CUESTA_NETWORK_ENFORCES_DUTY_CYCLE", help=_NODE_VALUE_HELP)
 ]
+_RxWindowOption = Annotated[int, typer.Option(min=0, max=2, envvar="CUESTA_RX_WINDOW", help=_NODE_VALUE_HELP)]
 _Rx2Option = Annotated[
     int,
-    typer.Option(
-        min=7, max=12, envvar="CUESTA_RX2_SPREADING_FACTOR", help="The value that the backend nodes use."
-    ),
+    typer.Option(min=7, max=12, envvar="CUESTA_RX2_SPREADING_FACTOR", help=_NODE_VALUE_HELP),
 ]
 
 
@@ -69,6 +72,9 @@ def set_up_application(
     rx_window: _RxWindowOption = DeliverySettings.rx_window,
     region_file: _RegionFileOption = None,
     broker_url: BrokerUrlOption = None,
+    region: _RegionOption = DeliverySettings.region,
+    basics_station: _BasicsStationOption = DeliverySettings.basics_station,
+    network_enforces_duty_cycle: _EnforcementOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Register the webhook, then run `check`. No other setting of the server is changed."""
@@ -80,9 +86,14 @@ def set_up_application(
         webhook_url += f"/{quote(ranch, safe='')}"
     region_findings = _check_region_file(dialect, region_file, rx2_spreading_factor, rx_window)
     access = parse_access(dialect, server_url, server_key, broker_url)
-    findings = asyncio.run(
-        _check_settings(access, application_id, rx2_spreading_factor, webhook_token, webhook_url)
+    settings = DeliverySettings(
+        dialect.value,
+        region,
+        rx2_spreading_factor,
+        basics_station=basics_station,
+        network_enforces_duty_cycle=network_enforces_duty_cycle,
     )
+    findings = asyncio.run(_check_settings(access, application_id, settings, webhook_token, webhook_url))
     _report_findings(findings + region_findings, as_json)
 
 
@@ -97,12 +108,22 @@ def check_application(
     rx_window: _RxWindowOption = DeliverySettings.rx_window,
     region_file: _RegionFileOption = None,
     broker_url: BrokerUrlOption = None,
+    region: _RegionOption = DeliverySettings.region,
+    basics_station: _BasicsStationOption = DeliverySettings.basics_station,
+    network_enforces_duty_cycle: _EnforcementOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Check the key, the webhook and the radio settings. Exit status 1 means that one should be changed."""
     region_findings = _check_region_file(dialect, region_file, rx2_spreading_factor, rx_window)
     access = parse_access(dialect, server_url, server_key, broker_url)
-    findings = asyncio.run(_check_settings(access, application_id, rx2_spreading_factor, webhook_token))
+    settings = DeliverySettings(
+        dialect.value,
+        region,
+        rx2_spreading_factor,
+        basics_station=basics_station,
+        network_enforces_duty_cycle=network_enforces_duty_cycle,
+    )
+    findings = asyncio.run(_check_settings(access, application_id, settings, webhook_token))
     _report_findings(findings + region_findings, as_json)
 
 
@@ -178,7 +199,7 @@ def print_decoder() -> None:
 async def _check_settings(
     access: ServerAccess,
     application_id: str,
-    rx2_spreading_factor: int,
+    settings: DeliverySettings,
     webhook_token: str | None,
     webhook_url: str | None = None,
 ) -> list[Finding]:
@@ -189,7 +210,10 @@ async def _check_settings(
             application = await stack.enter_async_context(open_application(access, application_id))
             if webhook_url and webhook_token is not None:
                 await application.register_webhook(webhook_url, webhook_token)
-            return await application.check_settings(rx2_spreading_factor, webhook_token)
+            findings = await application.check_settings(settings.rx2_spreading_factor, webhook_token)
+            if settings.must_enforce_duty_cycle:
+                findings += await application.check_airtime_records()
+            return findings
 
 
 def _check_region_file(

@@ -9,6 +9,7 @@ from cuesta.integrations import findings
 from cuesta.integrations.application import PAGE_SIZE, Device
 from cuesta.integrations.chirpstack.api import ChirpStackApi, validate_uuid
 from cuesta.integrations.chirpstack.broker_check import check_gateway_broker
+from cuesta.integrations.chirpstack.records_check import check_records
 from cuesta.integrations.errors import NetworkServerError, NotFoundError
 from cuesta.integrations.findings import Finding
 
@@ -24,6 +25,7 @@ _RX1_REMEDY = f"Set the device profile's RX1 Delay to {findings.RECOMMENDED_RX1_
 
 class ChirpStackApplication:
     def __init__(self, server: ChirpStackApi, application_id: str, broker_url: str | None) -> None:
+        self._server = server
         self._broker_url = broker_url
         self._id = validate_uuid("application id", application_id)
         self._send_request = server.send_request
@@ -68,6 +70,11 @@ class ChirpStackApplication:
         if not profile_ids:
             results.append(Finding("RX1 delay", "unknown", "no devices", "Check again later."))
         return results + [await self._check_profile(profile_id) for profile_id in profile_ids]
+
+    async def check_airtime_records(self) -> list[Finding]:
+        response = await self._send_request(self._applications.Get, api.GetApplicationRequest(id=self._id))
+        dev_euis = [each.dev_eui for each in await self._fetch_devices() if each.HasField("last_seen_at")]
+        return await check_records(self._server, response.application.tenant_id, dev_euis)
 
     async def _fetch_integration(self) -> Any | None:
         request = api.GetHttpIntegrationRequest(application_id=self._id)

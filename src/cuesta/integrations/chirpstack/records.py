@@ -25,20 +25,27 @@ _JOIN_ACCEPT_PAYLOAD_BYTES = 20  # A data frame with this payload is as long as 
 _MAX_MAC_COMMAND_BYTES = 6  # The log has the commands on port 0 decoded, without their length.
 
 
-async def fetch_frame_log(server: ChirpStackApi, dev_eui: str) -> FrameLog:
+async def read_device_entries(server: ChirpStackApi, dev_eui: str) -> list[Any]:
     request = api.StreamDeviceFramesRequest(dev_eui=dev_eui.lower())
     method = api.InternalServiceStub(server.channel).StreamDeviceFrames
-    entries = await _read_log(server, method, request, _LOG_IDLE_TIMEOUT_S)
-    return _parse_entries(entries, dev_eui)
+    return await _read_log(server, method, request, _LOG_IDLE_TIMEOUT_S)
+
+
+async def read_gateway_entries(server: ChirpStackApi, gateway_id: str) -> list[Any]:
+    request = api.StreamGatewayFramesRequest(gateway_id=gateway_id)
+    method = api.InternalServiceStub(server.channel).StreamGatewayFrames
+    return await _read_log(server, method, request, _GATEWAY_LOG_IDLE_TIMEOUT_S)
+
+
+async def fetch_frame_log(server: ChirpStackApi, dev_eui: str) -> FrameLog:
+    return _parse_entries(await read_device_entries(server, dev_eui), dev_eui)
 
 
 async def fetch_gateway_log(server: ChirpStackApi, gateway_id: str) -> GatewayLog:
-    request = api.StreamGatewayFramesRequest(gateway_id=gateway_id)
-    method = api.InternalServiceStub(server.channel).StreamGatewayFrames
-    if not (entries := await _read_log(server, method, request, _GATEWAY_LOG_IDLE_TIMEOUT_S)):
+    if not (entries := await read_gateway_entries(server, gateway_id)):
         raise NetworkServerError(f"the frame log of {gateway_id} is empty")
     log = _parse_entries((each for each in entries if not each.description.endswith("DataUp")), gateway_id)
-    return GatewayLog(_get_timestamp(entries[0]), _get_timestamp(entries[-1]), log.join_accepts + log.answers)
+    return GatewayLog(get_timestamp(entries[0]), get_timestamp(entries[-1]), log.join_accepts + log.answers)
 
 
 async def _read_log(server: ChirpStackApi, method: Any, request: Any, idle_timeout_s: float) -> list[Any]:
@@ -53,7 +60,7 @@ async def _read_log(server: ChirpStackApi, method: Any, request: Any, idle_timeo
         async for entry in stream:
             entries.append(entry)
             now = time.time()
-            is_current = abs(_get_timestamp(entry) - now) < _MAX_CLOCK_ERROR_S
+            is_current = abs(get_timestamp(entry) - now) < _MAX_CLOCK_ERROR_S
             current_since = min(current_since, now) if is_current else inf
             if now > current_since + idle_timeout_s:
                 break
@@ -65,7 +72,7 @@ async def _read_log(server: ChirpStackApi, method: Any, request: Any, idle_timeo
     return entries
 
 
-def _get_timestamp(entry: Any) -> float:
+def get_timestamp(entry: Any) -> float:
     return float(entry.time.ToMicroseconds() / 1e6)
 
 
@@ -105,7 +112,7 @@ def parse_frame_log(entries: Iterable[Any]) -> FrameLog:
 def _build_downlink(entry: Any, tx_info: Any, payload_bytes: int) -> LoggedDownlink:
     lora = tx_info["modulation"]["lora"]
     channel = Channel(tx_info["frequency"], DataRate(lora["spreadingFactor"], lora["bandwidth"]))
-    return LoggedDownlink(_get_timestamp(entry), dict(entry.properties)["Gateway ID"], channel, payload_bytes)
+    return LoggedDownlink(get_timestamp(entry), dict(entry.properties)["Gateway ID"], channel, payload_bytes)
 
 
 async def fetch_gateway_hours(

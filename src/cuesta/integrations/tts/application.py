@@ -89,6 +89,13 @@ class TtsApplication:
             await self._check_duty_cycle(),
         ]
 
+    async def check_airtime_records(self) -> list[Finding]:
+        advice = (
+            "The server reports neither MAC commands nor the gateway of a frame, so the nodes cannot keep it. "
+            "Enable enforce_duty_cycle on every gateway, and remove the variable."
+        )
+        return [Finding("Duty cycle", "change", "CUESTA_NETWORK_ENFORCES_DUTY_CYCLE is false", advice)]
+
     async def _fetch_devices(self) -> list[dict[str, Any]]:
         """A device without a DevEUI, such as that of a group, is no collar."""
         path = f"applications/{self._id}/devices?field_mask=attributes&order=device_id"
