@@ -9,11 +9,12 @@ from cuesta.lorawan.events import DownlinkSent, Join, Reception
 from cuesta.lorawan.regions import EU868, Channel
 from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, LoggedDownlink
 from cuesta.protocol.fence import NO_FENCE, Assignment
+from cuesta.protocol.records import CollarRecord
 from cuesta.reconciler.airtime.assumptions import Measurement
 from cuesta.reconciler.airtime.gateways import GatewayTable
 from cuesta.reconciler.settings import DeliverySettings
 from tests.reconciler.harness import Ranch
-from tests.support.fences import create_paddock
+from tests.support.fences import KEY, create_paddock
 
 FREQUENCY_HZ = 868_100_000
 MAC_FRAME_S = 2.793472  # This is the airtime of 51 bytes of MAC commands at SF12.
@@ -315,3 +316,48 @@ def test_reported_frames_of_the_things_stack_leave_airtime_only_for_a_release(is
     fence = NO_FENCE if is_release else create_paddock(1)
     driver.update_record(driver.collar, assignments=(Assignment(1, fence, urgent=True),))
     assert bool(driver.send_uplink()) == is_release
+
+
+def test_answers_to_uplinks_without_webhooks_are_charged_before_the_next_webhook_and_only_once(driver):
+    driver.read_counters(0)
+    dev_eui, counters = driver.collar.dev_eui, DownlinkCounters(1, 0)
+    driver.now += 300
+    assert not driver.downlinks.overdue.pop_due_devices(driver.now)
+    log = FrameLog(0, [], [driver.build_logged_frame("near", 51, uplink_counter=1)])
+    driver.now += 40
+    timestamp = driver.downlinks.overdue.pop_due_devices(driver.now)[dev_eui]
+    assert driver.downlinks.has_unheard_frames(dev_eui, counters)
+    driver.downlinks.charge_unheard_frames(dev_eui, counters, log, timestamp, driver.now)
+    assert driver.count_charged_frames() == 1
+    assert not driver.downlinks.has_unheard_frames(dev_eui, counters)
+    driver.send_uplink(frame_gap=2)
+    driver.read_counters(1, log=log)
+    assert driver.count_charged_frames() == 1
+
+
+def test_a_new_owner_reads_the_answer_to_the_last_uplink_of_a_crashed_owner_at_once():
+    driver = Driver()
+    driver.reconciler.owned_since = driver.now
+    for dev_eui, age_s in ("A" * 16, 3), ("1" * 16, 100):
+        driver.reconciler.update_collar(CollarRecord(dev_eui, KEY, last_seen_at=driver.now - age_s))
+    assert list(driver.downlinks.overdue.pop_due_devices(driver.now + 5)) == ["A" * 16]
+
+
+def test_a_new_session_shows_a_join_accept_whose_event_is_lost(driver):
+    driver.read_counters(0)
+    uplink = structs.replace(
+        driver.build_uplink(driver.collar, spreading_factor=12), session_id="b", frame_counter=0
+    )
+    driver.downlinks.record_uplink(uplink, driver.now)
+    driver.read_counters(0)
+    assert driver.count_charged_frames() == 1
+
+
+@pytest.mark.parametrize("is_logged", [False, True])
+def test_fast_answer_that_precedes_a_new_owners_first_read_is_charged(is_logged):
+    driver = Driver()
+    driver.downlinks.record_uplink(driver.build_uplink(driver.collar, spreading_factor=9), driver.now)
+    driver.downlinks.record_counters(driver.collar.dev_eui, DownlinkCounters(1, 0), driver.now, latency_s=4.5)
+    frame = LoggedDownlink(driver.now, "near", Channel(FREQUENCY_HZ, DataRate(9)), 51, 1)
+    driver.read_counters(1, log=FrameLog(0, [], [frame]) if is_logged else None)
+    assert driver.account.get_used_s(driver.now) == pytest.approx(compute_downlink_airtime_s(51, DataRate(9)))

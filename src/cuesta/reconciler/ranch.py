@@ -19,7 +19,8 @@ from cuesta.protocol.fragment import PORT
 from cuesta.protocol.records import ClaimResult, CollarRecord, Contact, ReceiptClaim, StorageLoss
 from cuesta.protocol.report import Containment, Report
 from cuesta.reconciler.airtime.gateways import GatewayLoad, GatewayTable, RanchGateways
-from cuesta.reconciler.airtime.other_downlinks import READ_DELAY_S, OtherDownlinks
+from cuesta.reconciler.airtime.other_downlinks import OtherDownlinks
+from cuesta.reconciler.airtime.overdue_uplinks import MAX_UNREAD_AGE_S
 from cuesta.reconciler.collars.challenges import build_liveness_challenge, detect_storage_loss
 from cuesta.reconciler.collars.observing import (
     observe_earlier_report,
@@ -103,6 +104,10 @@ class RanchReconciler:
         is_new = collar is None
         if collar is None:
             collar = self._collars[record.dev_eui] = CollarState(record, self.owned_since)
+            if self.other_downlinks:
+                self.other_downlinks.overdue.inherit_device(
+                    record.dev_eui, record.last_seen_at, self.owned_since
+                )
         # A new key changes the checksum, and ends the backoff of a key mismatch.
         if record.key != collar.record.key:
             self._dispatcher.end_delivery(record.dev_eui)
@@ -268,7 +273,7 @@ class RanchReconciler:
         if self.other_downlinks:
             missed_count = frame_gap - 1 if frame_gap else uplink.frame_counter
             # The former owner can have stopped before its counter read for the previous uplink.
-            missed_count += 0 <= self.owned_since - previous_seen_at < 2 * READ_DELAY_S
+            missed_count += 0 <= self.owned_since - previous_seen_at < MAX_UNREAD_AGE_S
             reservation = last.reservation if last and last.state is DownlinkState.READY else None
             self.other_downlinks.record_uplink(uplink, collar.uplink_at, missed_count, reservation)
 

@@ -16,7 +16,7 @@ from cuesta.server.connections.inbound import InboundConnections
 from cuesta.server.connections.messages import PLACEMENT_PROCEDURE, Hints, NodeAddress, NodeStatus
 from cuesta.server.connections.outbound import ConnectionSettings, build_unavailable_error
 from cuesta.server.gateways import leases, links, measurements
-from cuesta.server.gateways.counter_reads import CounterReads
+from cuesta.server.gateways.counter_reads import OVERDUE_READ_INTERVAL_S, CounterReads
 from cuesta.server.membership import coordinator
 from cuesta.server.membership.dependencies import DATABASE, PROBE_INTERVAL_S, Dependencies
 from cuesta.server.membership.ownership import Ownership
@@ -160,6 +160,7 @@ class Node:
             self._loop_monitor,
             self.clock,
         )
+        self._counter_reads = ingestion.counter_reads
         self._router = WebhookRouter(
             ownership, ranches, ingestion, self._directory, late_reports, peers, outcomes, self._hints
         )
@@ -281,6 +282,7 @@ class Node:
             (self._writes.write_condition_events, periodic_writes.CONDITION_INTERVAL_S),
             (self._health_monitor.check_next_ranch, HEALTH_INTERVAL_S),
             (self._leases.report_airtime, leases.REPORT_INTERVAL_S),
+            (self._counter_reads.read_overdue_devices, OVERDUE_READ_INTERVAL_S),
             (self._measure_airtime, measurements.MEASUREMENT_INTERVAL_S),
             (self._links.write_new_links, links.NEW_LINK_INTERVAL_S),
             (self._links.poll_store, links.POLL_INTERVAL_S),

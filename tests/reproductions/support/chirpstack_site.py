@@ -139,7 +139,7 @@ class Site:
                 {"level": "ERROR", "code": "DOWNLINK_GATEWAY", "description": "COLLISION_PACKET"},
             )
 
-    def send_join_request(self, device):
+    def send_join_request(self, device, is_webhook_lost=False):
         """The accept has a channel list, and so 33 bytes."""
         frequency_hz = random.choice(UPLINK_FREQUENCIES_HZ)
         append_log_entry(
@@ -153,7 +153,8 @@ class Site:
             device.queue.clear()
             if route := self.mock.transmit_frame(device, time.time(), frequency_hz, "join_accept", 33):
                 append_log_entry(device, "JoinAccept", {}, route[1], route[0])
-        self.post_event("join", device, {"devAddr": device.dev_addr})
+        if not is_webhook_lost:
+            self.post_event("join", device, {"devAddr": device.dev_addr})
 
     def send_round(self, devices=None, spacing_s=3.0, min_duration_s=15.0, **options):
         """Each device sends one uplink. `spacing_s` keeps the gateway's transmitter free for each answer."""

@@ -88,11 +88,11 @@ class Cluster:
         assert parent_pid in list_process_tree(self.process.pid)[1:], f"{service_name} is not in this cluster"
         return list_process_tree(parent_pid)[1:]
 
-    def lose_database(self):
+    def lose_database(self, executable=EXECUTABLE):
         """Restart the cluster with its secrets and an empty database."""
         self.stop_cluster()
         shutil.rmtree(self.data_directory / "database-0")
-        self.start_cluster()
+        self.start_cluster(executable)
 
 
 @contextlib.contextmanager

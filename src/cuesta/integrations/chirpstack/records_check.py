@@ -4,14 +4,14 @@ import asyncio
 import math
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
-from typing import Any, TypeVar
+from typing import TypeVar
 
 import msgspec
 from chirpstack_api import api
 
 from cuesta.integrations.chirpstack import records
 from cuesta.integrations.chirpstack.api import ChirpStackApi
-from cuesta.integrations.errors import NetworkServerError, PermissionDeniedError
+from cuesta.integrations.errors import NetworkServerError
 from cuesta.integrations.findings import Finding
 from cuesta.lorawan.duty_cycle import HOUR_S
 

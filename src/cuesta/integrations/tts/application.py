@@ -91,7 +91,7 @@ class TtsApplication:
 
     async def check_airtime_records(self) -> list[Finding]:
         advice = (
-            "The server reports neither MAC commands nor the gateway of a frame, so the nodes cannot keep it. "
+            "The server reports neither MAC commands nor a frame's gateway, so the nodes cannot keep it. "
             "Enable enforce_duty_cycle on every gateway, and remove the variable."
         )
         return [Finding("Duty cycle", "change", "CUESTA_NETWORK_ENFORCES_DUTY_CYCLE is false", advice)]

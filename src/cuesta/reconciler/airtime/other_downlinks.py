@@ -14,20 +14,19 @@ from functools import lru_cache
 from itertools import product
 from math import inf
 
-from msgspec import Struct
-
 from cuesta.domain.airtime import FRAME_CHARGE_DURATION_S
 from cuesta.lorawan.events import DownlinkSent, Join, NetworkEvent, Reception, Uplink
 from cuesta.lorawan.regions import REGIONS
-from cuesta.lorawan.server_records import DownlinkCounters, FrameLog
+from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, LoggedDownlink
 from cuesta.protocol.fragment import PORT
+from cuesta.reconciler.airtime.devices import CounterRead, Device, UnreadUplink
 from cuesta.reconciler.airtime.gateways import Gateway, RanchGateways
+from cuesta.reconciler.airtime.overdue_uplinks import READ_DELAY_S, OverdueUplinks
 from cuesta.reconciler.airtime.reservation import Reservation, Transmission
 from cuesta.reconciler.links.routes import list_possible_senders
 from cuesta.reconciler.links.windows import Window, find_reported_window, find_window, list_windows
 from cuesta.reconciler.settings import DeliverySettings
 
-READ_DELAY_S = 7.0  # With an RX1 delay of 5 s, RX2 opens 6 s after the uplink.
 MAX_DEVICE_COUNT = 200_000
 _MAC_FRAME_PAYLOAD_BYTES = 51  # More than 15 bytes of MAC commands are sent as a payload, on port 0.
 _UPLINKS_PER_HOUR = 12
@@ -36,49 +35,8 @@ _MAX_UPLINKS_PER_HOUR = 3600  # A device waits at least 1 s for RX1. Earlier ans
 _MIN_LOGGED_SPREADING_FACTOR = 10
 _MIN_LOGGED_AIRTIME_S = 0.5
 _MAX_INTERNED_TUPLE_COUNT = 4096
-
-
-class _UnreadUplink(Struct, gc=False):
-    received_at: float
-    timestamp: float  # This time is on the network server's clock.
-    frame_counter: int
-    gateways: tuple[Gateway, ...]  # The server draws one of these, with weights that only its operator knows.
-    windows: tuple[Window, ...]
-    reservation: Reservation | None  # This is the reservation of the downlink that should answer the uplink.
-    is_assumed: bool = False  # Its read has failed, so the charge for its answer is durable.
-
-    @property
-    def window(self) -> Window:
-        return self.windows[0]
-
-
-class _Device(Struct, gc=False):
-    session_id: str = ""
-    frame_counter: int = -1
-    counters: DownlinkCounters | None = None  # These are the counters that were last read in this session.
-    needs_log: bool = False  # `counters` can include the answer to an unread uplink.
-    has_missed_uplinks: bool = False  # Their answers need a read, even if every later one has a sent event.
-    first_unread_counter: int = 0  # The answers to uplinks with a lower frame counter are charged.
-    reported_counters: tuple[int, ...] = ()  # These are the counters of the sent events since the last read.
-    unread_uplinks: tuple[_UnreadUplink, ...] = ()
-    latest_uplink: _UnreadUplink | None = None
-    # These frames of the backend are charged with possible MAC commands. Each has its uplink's frame counter.
-    padded_frames: tuple[tuple[int, Transmission], ...] = ()
-    join_count: int = 0  # This counts the joins that are not charged yet.
-    logged_join_timestamp: float = 0.0  # This is the timestamp of the latest join accept that is charged.
-
-
-class CounterRead(Struct, frozen=True):
-    """What a device's counter shows about the answers to the uplinks with `uplink_counters`."""
-
-    device: _Device
-    uplink_counters: range
-    uplinks: Sequence[_UnreadUplink]  # This node has handled these uplinks. They still count as answered.
-    reported_counters: tuple[int, ...]
-    # This counts the frames that are neither reported nor reserved. Without `uplinks` it is an estimate.
-    frame_count: float
-    join_count: int
-    padded_frames: tuple[tuple[int, Transmission], ...] = ()
+_MAX_CHARGED_TIMESTAMP_COUNT = 32
+_ANSWER_LEAD_TIME_S = 1.5  # ChirpStack passes an answer to the gateway less than this long before RX1.
 
 
 class OtherDownlinks:
@@ -87,9 +45,10 @@ class OtherDownlinks:
     def __init__(self, settings: DeliverySettings, gateways: RanchGateways) -> None:
         self.new_dev_euis: list[str] = []
         self.due_reads: deque[tuple[float, str]] = deque()
+        self.overdue = OverdueUplinks()
         self._settings = settings
         self._gateways = gateways
-        self._devices: dict[str, _Device] = {}
+        self._devices: dict[str, Device] = {}
         # Devices share equal tuples. One for each would lengthen every full garbage collection.
         self._intern_gateways = lru_cache(_MAX_INTERNED_TUPLE_COUNT)(tuple[Gateway, ...])
 
@@ -104,6 +63,16 @@ class OtherDownlinks:
         device = self._get_device(uplink.dev_eui)
         if (uplink.session_id, uplink.frame_counter) == (device.session_id, device.frame_counter):
             return
+        was_watched = self.overdue.remove_device(uplink.dev_eui)
+        previous = device.latest_uplink
+        has_joined = (
+            uplink.session_id != device.session_id
+            if previous
+            else was_watched and uplink.frame_counter <= missed_count
+        )
+        lacks_join_event = has_joined and not device.has_join_event
+        device.join_count += lacks_join_event
+        device.has_join_event = False
         if uplink.session_id != device.session_id or not 0 <= device.frame_counter < uplink.frame_counter:
             self._assume_answers(_pop_unread_uplinks(device, inf), received_at)
             device.padded_frames = ()
@@ -118,7 +87,7 @@ class OtherDownlinks:
         channel = uplink.frequency_hz, uplink.spreading_factor, uplink.bandwidth_hz
         if uplink.receptions and (windows := list_windows(self._settings, *channel)):
             gateways = self._list_gateways(uplink.receptions)
-            unread = _UnreadUplink(
+            unread = UnreadUplink(
                 received_at, uplink.received_at, uplink.frame_counter, gateways, windows, reservation
             )
             device.latest_uplink = unread
@@ -130,6 +99,9 @@ class OtherDownlinks:
                 _pop_unread_uplinks(device, received_at - FRAME_CHARGE_DURATION_S)
             device.unread_uplinks += (unread,)
             self.due_reads.append((received_at + READ_DELAY_S, uplink.dev_eui))
+            if unread.window.data_rate.spreading_factor >= _MIN_LOGGED_SPREADING_FACTOR:
+                interval_s = 0.0 if reservation else received_at - previous.received_at if previous else inf
+                self.overdue.watch_device(uplink.dev_eui, received_at, uplink.received_at, interval_s)
 
     def record_copy(self, uplink: Uplink, receptions: Sequence[Reception]) -> None:
         """`receptions` are those of all copies of the device's latest uplink."""
@@ -145,6 +117,7 @@ class OtherDownlinks:
         if isinstance(event, Join):
             device = self._get_device(event.dev_eui)
             device.join_count += 1
+            device.has_join_event = True
             if self._settings.reads_downlink_counters:
                 self.due_reads.append((now + READ_DELAY_S, event.dev_eui))
             else:
@@ -177,7 +150,7 @@ class OtherDownlinks:
         return dev_euis
 
     def record_counters(
-        self, dev_eui: str, counters: DownlinkCounters, requested_at: float
+        self, dev_eui: str, counters: DownlinkCounters, requested_at: float, latency_s: float = 0.0
     ) -> CounterRead | None:
         """Return None if nothing was sent. Otherwise pass the result to `charge_frames`."""
         device = self._get_device(dev_eui)
@@ -211,9 +184,11 @@ class OtherDownlinks:
         device.padded_frames = ()
         needs_log = device.needs_log and bool(uplinks)
         if previous is None:
-            spreading_factor = device.latest_uplink.window.data_rate.spreading_factor
-            has_frames = counters.network + counters.application > 0
-            device.needs_log = has_frames and spreading_factor >= _MIN_LOGGED_SPREADING_FACTOR
+            latest = device.latest_uplink
+            answered_at = latest.received_at + self._settings.rx1_delay_s - _ANSWER_LEAD_TIME_S
+            is_slow = latest.window.data_rate.spreading_factor >= _MIN_LOGGED_SPREADING_FACTOR
+            device.is_first_read_late = counters.total > 0 and requested_at + latency_s > answered_at
+            device.needs_log = device.is_first_read_late or (counters.total > 0 and is_slow)
         elif needs_log:
             device.needs_log = False
         if previous is None or not device.unread_uplinks:  # `counters` can include a later uplink's answer.
@@ -240,38 +215,66 @@ class OtherDownlinks:
         for uplink in read.uplinks:
             self._charge_answer(uplink, -1)
         located_counters = self._locate_reserved_frames(read, log)
-        joins = [each for each in log.join_accepts if each.timestamp > device.logged_join_timestamp]
+        joins = [each for each in log.join_accepts if each.timestamp not in device.charged_timestamps]
         answers = [
             each
             for each in log.answers
             if each.uplink_counter in read.uplink_counters
             and each.uplink_counter not in located_counters
-            and not (each.port and (each.port == PORT or each.counter in read.reported_counters))
+            and not _is_reported(each, read.reported_counters)
         ]
-        device.logged_join_timestamp = joins[-1].timestamp if joins else device.logged_join_timestamp
-        latest = device.latest_uplink
-        clock_offset_s = (
-            latest.received_at - latest.timestamp if latest else now - device.logged_join_timestamp
-        )
-        for frame in joins + answers:
-            if window := find_window(self._settings, frame.channel):
-                account = self._gateways.use_account(
-                    self._gateways.table[frame.gateway_id], window.sub_band, now
-                )
-                sent_at = min(frame.timestamp + clock_offset_s, now)
-                account.charge_other_frames(sent_at, window.compute_airtime_s(frame.payload_bytes))
+        self._charge_logged_frames(device, joins + answers, now)
         unlogged_count = read.frame_count - len(answers)
         if not read.uplinks:  # The log is better than an estimate, as far back as it reaches.
             unlogged_counters = [each for each in read.uplink_counters if each < log.first_uplink_counter]
             unlogged_count = read.frame_count * len(unlogged_counters) / max(len(read.uplink_counters), 1)
+        elif device.is_first_read_late and not device.needs_log:
+            device.is_first_read_late = False
+            unlogged_count += read.uplinks[0].frame_counter < log.first_uplink_counter
         for uplink in read.uplinks if unlogged_count > 0 else ():
             self._charge_gateways(uplink.gateways, uplink.window, now, 1)
         self._charge_unlocated_frames(device, max(unlogged_count - len(read.uplinks), 0), now)
         unlogged_join_count = max(read.join_count - len(joins), 0)
-        if latest:
+        if device.latest_uplink:
             self._charge_unlocated_frames(device, unlogged_join_count, now)
         else:
             device.join_count += unlogged_join_count
+
+    def has_unheard_frames(self, dev_eui: str, counters: DownlinkCounters) -> bool:
+        """Return whether `counters`, of an overdue device, can include a frame that is not charged."""
+        device = self._get_device(dev_eui)
+        return counters != device.overdue_counters and (
+            device.counters is None
+            or counters.count_frames_since(device.counters, device.reported_counters) > 0
+        )
+
+    def charge_unheard_frames(
+        self, dev_eui: str, counters: DownlinkCounters, log: FrameLog, accounted_timestamp: float, now: float
+    ) -> None:
+        """Charge the frames that an overdue device's `log` has after `accounted_timestamp`."""
+        device = self._get_device(dev_eui)
+        log = log.extend_counters(0, max(device.reported_counters, default=0))
+        answers = [each for each in log.answers if not _is_reported(each, device.reported_counters)]
+        frames = [each for each in log.join_accepts + answers if each.timestamp > accounted_timestamp]
+        device.has_join_event |= any(each.timestamp > accounted_timestamp for each in log.join_accepts)
+        self._charge_logged_frames(device, frames, now)
+        if log != FrameLog():
+            device.overdue_counters = counters
+
+    def _charge_logged_frames(self, device: Device, frames: list[LoggedDownlink], now: float) -> None:
+        latest = device.latest_uplink
+        # Without an uplink the server's clock is unknown, so the last frame counts as sent now.
+        last_timestamp = max((each.timestamp for each in frames), default=0.0)
+        clock_offset_s = latest.received_at - latest.timestamp if latest else now - last_timestamp
+        frames = [each for each in frames if each.timestamp not in device.charged_timestamps]
+        timestamps = sorted([*device.charged_timestamps, *(each.timestamp for each in frames)])
+        device.charged_timestamps = tuple(timestamps[-_MAX_CHARGED_TIMESTAMP_COUNT:])
+        for frame in frames:
+            if window := find_window(self._settings, frame.channel):
+                gateway = self._gateways.table[frame.gateway_id]
+                account = self._gateways.use_account(gateway, window.sub_band, now)
+                sent_at = min(frame.timestamp + clock_offset_s, now)
+                account.charge_other_frames(sent_at, window.compute_airtime_s(frame.payload_bytes))
 
     def _locate_reserved_frames(self, read: CounterRead, log: FrameLog) -> list[int]:
         """Limit each reservation without a sent event to its logged frame. Return their uplinks' counters."""
@@ -288,7 +291,7 @@ class OtherDownlinks:
                 counters.append(uplink.frame_counter)
         return counters
 
-    def _charge_answer(self, uplink: _UnreadUplink, sign: int) -> None:
+    def _charge_answer(self, uplink: UnreadUplink, sign: int) -> None:
         """Add or revert the charge for the MAC commands that may have answered `uplink`."""
         if not sign or (uplink.reservation and not uplink.is_assumed):
             return
@@ -300,7 +303,7 @@ class OtherDownlinks:
             else:
                 account.unread.add_charge(uplink.received_at + FRAME_CHARGE_DURATION_S, airtime_s)
 
-    def _assume_answers(self, uplinks: Sequence[_UnreadUplink], now: float) -> None:
+    def _assume_answers(self, uplinks: Sequence[UnreadUplink], now: float) -> None:
         for uplink in uplinks:
             if not (uplink.is_assumed or (uplink.reservation and uplink.reservation.is_charged)):
                 self._charge_answer(uplink, -1)
@@ -309,13 +312,13 @@ class OtherDownlinks:
                 for gateway in uplink.gateways:
                     self._gateways.use_account(gateway, uplink.window.sub_band, now)
 
-    def _charge_joins(self, device: _Device, now: float) -> None:
+    def _charge_joins(self, device: Device, now: float) -> None:
         """Charge the join accepts at their worst, once an uplink has shown the device's gateways."""
         if device.latest_uplink:
             self._charge_unlocated_frames(device, device.join_count, now)
             device.join_count = 0
 
-    def _charge_unlocated_frames(self, device: _Device, count: float, now: float) -> None:
+    def _charge_unlocated_frames(self, device: Device, count: float, now: float) -> None:
         """No uplink shows their channel, so each sub-band is charged at the latest data rate."""
         if not (count and (latest := device.latest_uplink)):
             return
@@ -327,12 +330,12 @@ class OtherDownlinks:
         for window in windows.values():
             self._charge_gateways(latest.gateways, window, now, count)
 
-    def _get_device(self, dev_eui: str) -> _Device:
+    def _get_device(self, dev_eui: str) -> Device:
         device = self._devices.get(dev_eui)
         if device is None:
             if len(self._devices) >= MAX_DEVICE_COUNT:
                 self._devices.clear()  # The unread uplinks of the removed devices stay charged.
-            device = self._devices[dev_eui] = _Device()
+            device = self._devices[dev_eui] = Device()
         return device
 
     def _list_gateways(self, receptions: Sequence[Reception]) -> tuple[Gateway, ...]:
@@ -340,7 +343,7 @@ class OtherDownlinks:
         gateways = tuple([self._gateways.table[reception.gateway_id] for reception in candidates])
         return self._intern_gateways(gateways)
 
-    def _record_sent(self, device: _Device, event: DownlinkSent, now: float, is_charged: bool) -> None:
+    def _record_sent(self, device: Device, event: DownlinkSent, now: float, is_charged: bool) -> None:
         if event.downlink_counter is not None:
             device.reported_counters = (*device.reported_counters[-255:], event.downlink_counter)
         for unread in device.unread_uplinks[-1:]:
@@ -373,6 +376,11 @@ class OtherDownlinks:
             )
 
 
+def _is_reported(frame: LoggedDownlink, reported_counters: Sequence[int]) -> bool:
+    """Return whether a reservation or a sent event accounts for `frame`."""
+    return bool(frame.port) and (frame.port == PORT or frame.counter in reported_counters)
+
+
 def _refund_padding(read: CounterRead, log: FrameLog) -> None:
     sizes = {
         (each.uplink_counter, each.gateway_id, each.channel.data_rate): each.payload_bytes
@@ -386,7 +394,7 @@ def _refund_padding(read: CounterRead, log: FrameLog) -> None:
             account.charge_frames(frame.start, window.compute_airtime_s(size) - frame.airtime_s)
 
 
-def _pop_unread_uplinks(device: _Device, until: float) -> list[_UnreadUplink]:
+def _pop_unread_uplinks(device: Device, until: float) -> list[UnreadUplink]:
     uplinks = [each for each in device.unread_uplinks if each.received_at <= until]
     device.unread_uplinks = tuple([each for each in device.unread_uplinks if each.received_at > until])
     return uplinks

@@ -12,7 +12,8 @@ from cuesta.domain.clock import Clock
 from cuesta.integrations.errors import NetworkServerError
 from cuesta.lorawan.events import NetworkEvent, Uplink
 from cuesta.lorawan.server_records import DownlinkCounters
-from cuesta.reconciler.airtime.other_downlinks import CounterRead, OtherDownlinks
+from cuesta.reconciler.airtime.devices import CounterRead
+from cuesta.reconciler.airtime.other_downlinks import OtherDownlinks
 from cuesta.reconciler.collars.uplink_order import convert_timestamp
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.server.network_server import NetworkServer
@@ -23,6 +24,7 @@ from cuesta.server.runtime.tasks import BackgroundTasks
 # A server gets one batch at a time. By default, ChirpStack has 10 database connections for all of its work.
 # A long backlog makes the batches larger, because a read that is dropped costs airtime for an hour.
 MAX_BATCH_SIZE = 8
+OVERDUE_READ_INTERVAL_S = 1.0
 _READ_INTERVAL_S = 2
 _PHASE_COUNT = 8  # A power of two makes the fractions of a second exact.
 
@@ -72,6 +74,33 @@ class CounterReads:
             self._running.add(downlinks)
             self._tasks.start(self._read_due_counters(ranch_id, downlinks))
 
+    async def read_overdue_devices(self) -> None:
+        """Charge the answers to uplinks whose webhooks have reached no node."""
+        if not self._settings.reads_downlink_counters:
+            return
+        owners = [
+            (each.ranch_id, each.reconciler.other_downlinks)
+            for each in self._ranches.list_all()
+            if each.is_active
+        ]
+        await asyncio.gather(
+            *(
+                self._read_overdue_device(ranch_id, downlinks, *device)
+                for ranch_id, downlinks in (*owners, *self._unknown_devices.items())
+                if downlinks
+                for device in downlinks.overdue.pop_due_devices(self._clock.get_time(ranch_id)).items()
+            )
+        )
+
+    async def _read_overdue_device(
+        self, ranch_id: str, downlinks: OtherDownlinks, dev_eui: str, accounted_timestamp: float
+    ) -> None:
+        counters = await asyncio.shield(self._get_batcher(ranch_id).submit(object(), dev_eui))
+        if isinstance(counters, DownlinkCounters) and downlinks.has_unheard_frames(dev_eui, counters):
+            log = await self._server.fetch_frame_log(ranch_id, dev_eui)
+            now = self._clock.get_time(ranch_id)
+            downlinks.charge_unheard_frames(dev_eui, counters, log, accounted_timestamp, now)
+
     async def _read_due_counters(self, ranch_id: str, downlinks: OtherDownlinks) -> None:
         """The ranches of one phase share batches. With only one, enqueues would meet a burst of reads."""
         phase_s = crc32(ranch_id.encode()) % _PHASE_COUNT / _PHASE_COUNT * _READ_INTERVAL_S
@@ -102,7 +131,9 @@ class CounterReads:
             counters = await asyncio.shield(result)
             if not isinstance(counters, DownlinkCounters):
                 downlinks.record_failed_read(dev_eui, now)
-            elif read := downlinks.record_counters(dev_eui, counters, now):
+            elif read := downlinks.record_counters(
+                dev_eui, counters, now, self._clock.get_time(ranch_id) - now
+            ):
                 log_reads.append(self._tasks.start(charge_frames(dev_eui, read)))
         if log_reads:
             await asyncio.wait(log_reads)

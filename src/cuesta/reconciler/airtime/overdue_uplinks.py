@@ -1,0 +1,65 @@
+"""Finds the devices whose uplinks may have been answered although their webhooks reached no node.
+
+The next webhook of such a device can be minutes away, and fragments must not take that airtime meanwhile
+(journal/answers-without-webhooks.md).
+"""
+
+from itertools import islice
+
+from msgspec import Struct
+
+from cuesta.lorawan.duty_cycle import HOUR_S
+from cuesta.reconciler.scheduling.expected_uplinks import (
+    IDLE_INTERVAL_S,
+    INTERVAL_JITTER,
+    TRANSFER_INTERVAL_S,
+)
+
+READ_DELAY_S = 7.0  # With an RX1 delay of 5 s, RX2 opens 6 s after the uplink.
+# A former owner can have stopped before its read for an uplink of this age at the takeover.
+MAX_UNREAD_AGE_S = 3 * READ_DELAY_S
+_MAX_IDLE_INTERVAL_S = IDLE_INTERVAL_S * (1 + INTERVAL_JITTER)
+_MAX_BATCH_SIZE = 16  # This spreads the reads after a takeover or an outage.
+
+
+class _Watch(Struct, gc=False):
+    heard_at: float
+    accounted_timestamp: float  # The device's earlier frames are charged, or have a read of their own.
+    interval_s: float
+    due_at: float
+
+
+class OverdueUplinks:
+    def __init__(self) -> None:
+        self._watches: dict[str, _Watch] = {}
+
+    def watch_device(self, dev_eui: str, heard_at: float, timestamp: float, interval_s: float) -> None:
+        """Expect an uplink `interval_s` after `heard_at`, which is `timestamp` on the server's clock."""
+        interval_s = min(max(interval_s, TRANSFER_INTERVAL_S), IDLE_INTERVAL_S)
+        due_at = heard_at + interval_s * (1 + INTERVAL_JITTER) + READ_DELAY_S
+        self._watches[dev_eui] = _Watch(heard_at, timestamp + READ_DELAY_S, interval_s, due_at)
+
+    def inherit_device(self, dev_eui: str, heard_at: float, owned_since: float) -> None:
+        """Watch a device that only a former owner has heard."""
+        if heard_at > owned_since - HOUR_S:
+            is_read = heard_at < owned_since - MAX_UNREAD_AGE_S
+            due_at = heard_at + _MAX_IDLE_INTERVAL_S * is_read + READ_DELAY_S
+            self._watches[dev_eui] = _Watch(
+                heard_at, heard_at + READ_DELAY_S * is_read, IDLE_INTERVAL_S, due_at
+            )
+
+    def remove_device(self, dev_eui: str) -> bool:
+        """Return whether the device was watched."""
+        return self._watches.pop(dev_eui, None) is not None
+
+    def pop_due_devices(self, now: float) -> dict[str, float]:
+        """Return the accounted timestamp of each device that needs a read, by DevEUI."""
+        due = dict(islice((each for each in self._watches.items() if each[1].due_at <= now), _MAX_BATCH_SIZE))
+        for dev_eui, watch in due.items():
+            del self._watches[dev_eui]
+            if now < watch.heard_at + HOUR_S:
+                watch.due_at = now + (
+                    watch.interval_s if now < watch.heard_at + IDLE_INTERVAL_S else IDLE_INTERVAL_S
+                )
+                self._watches[dev_eui] = watch
+        return {dev_eui: watch.accounted_timestamp for dev_eui, watch in due.items()}
