@@ -131,7 +131,7 @@ class CollarDriver:
 
     async def list_incidents(self):
         async with self.ranch.database.read() as connection:
-            return await fetch_incidents(connection, [COW_1], 0, math.inf, self.ranch.now, 99)
+            return await fetch_incidents(connection, self.ranch.id, [COW_1], 0, math.inf, self.ranch.now, 99)
 
 
 @pytest.fixture

@@ -15,11 +15,13 @@ from cuesta.server.runtime.loop_monitor import LoopMonitor
 from cuesta.server.runtime.ranch_batching import BATCH_LOCK_TIMEOUT_S
 from cuesta.server.webhooks.first_contacts import FirstContacts
 from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.collars.recording_gaps import advance_watermarks
 from cuesta.storage.connection.batches import iterate_with_pauses
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import LockTimeoutError
 
 WRITE_INTERVAL_S = 0.5
+_WATERMARK_INTERVAL_S = 1.0
 CONTACT_BATCH_SIZE = 500  # Encoding a batch blocks the event loop for about two milliseconds.
 _MIN_ROUTINE_FRACTION = WRITE_INTERVAL_S / overload.MAX_CONTACT_DEFERRAL_S
 
@@ -33,7 +35,7 @@ class ContactWrites:
         self._first_contacts = first_contacts
         self._loop_monitor = loop_monitor
         self._deferred_count = 0.0  # The next call may leave this many routine contacts unwritten.
-        self._written_at = time.monotonic()
+        self._written_at = self._watermarks_due_at = time.monotonic()
 
     async def retain_contacts(self) -> None:
         """Call as often as `write_due_contacts`, but from another task, because a write can hang."""
@@ -59,15 +61,19 @@ class ContactWrites:
             fraction = max(fraction, 1 - self._deferred_count / max(routine_count, 1))
         self._deferred_count = routine_count  # This value remains if the write fails.
         started_at = time.monotonic()
-        await self.write_contacts(fraction)
+        watermarks = self._ranches.list_watermarks() if started_at >= self._watermarks_due_at else []
+        locked_ranch_ids = await self.write_contacts(fraction)
         batch_count = max(fraction * routine_count / CONTACT_BATCH_SIZE, 1)
         backlog_batch_count = batch_count * overload.CONTACT_BACKLOG_TIME_S / (time.monotonic() - started_at)
         self._deferred_count = max(
             (1 - fraction) * routine_count - backlog_batch_count * CONTACT_BATCH_SIZE, 0
         )
+        if watermarks := [each for each in watermarks if each.ranch_id not in locked_ranch_ids]:
+            await advance_watermarks(self._database, watermarks, started_at)
+            self._watermarks_due_at = started_at + _WATERMARK_INTERVAL_S
 
-    async def write_contacts(self, routine_fraction: float = 1.0) -> None:
-        """Write the urgent contacts first. Those of a ranch with locked rows remain for the next call."""
+    async def write_contacts(self, routine_fraction: float = 1.0) -> set[str]:
+        """Write the urgent contacts first. Return the ranches with locked rows, whose contacts remain."""
         locked_ranch_ids: set[str] = set()
         ranches = [ranch for ranch in self._ranches.list_all() if ranch.reconciler.contacts]
         for fraction in (0.0, routine_fraction):
@@ -78,6 +84,7 @@ class ContactWrites:
         await self._write_batches(1, locked_ranch_ids)
         self._written_at = time.monotonic()
         await self._first_contacts.publish_saved_contacts()
+        return locked_ranch_ids
 
     async def _write_batches(self, min_batch_size: int, locked_ranch_ids: set[str]) -> None:
         """Skip the ranches in `locked_ranch_ids`, and add those that have a lock timeout."""

@@ -11,6 +11,7 @@
 """
 
 import asyncio
+import secrets
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection
@@ -35,6 +36,7 @@ from cuesta.server.runtime.ranch_slots import RanchSlots
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.settings import NodeSettings
 from cuesta.storage.collars.changes import RanchChanges, list_revisions, load_ranch
+from cuesta.storage.collars.recording_gaps import Watermark
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import NotFoundError, StoreUnavailableError
@@ -61,6 +63,7 @@ class LoadedRanch:
     is_stale: bool = True
     needs_complete_load: bool = True  # Receipts and contacts may have changed, which no revision shows.
     invalidation_count: int = 0
+    term_id: str = field(default_factory=secrets.token_hex)  # See `recording_gaps.Watermark`.
     catch_up_deadline: float | None = None
     used_at: float = 0.0  # This is the time of the latest webhook, or of the write of its contact.
     used_by_peer_at: float = -inf
@@ -86,6 +89,7 @@ class LoadedRanch:
         self.needs_complete_load |= needs_complete_load
         if needs_complete_load:
             self.reload_started_at = time.monotonic()
+            self.term_id = secrets.token_hex()
         self.invalidation_count += 1
         self.catch_up_deadline = None
 
@@ -145,6 +149,13 @@ class Ranches:
 
     def list_owned(self) -> list[LoadedRanch]:
         return [ranch for ranch in self._ranches.values() if self._ownership.is_owned(ranch.ranch_id)]
+
+    def list_watermarks(self) -> list[Watermark]:
+        """The result is valid once the present urgent contacts are written."""
+        return [
+            Watermark(ranch.ranch_id, ranch.term_id, self._clock.get_time(ranch.ranch_id))
+            for ranch in self.list_owned()
+        ]
 
     def activate(self, ranch_id: str) -> LoadedRanch:
         """Return the ranch for handling uplinks. If it is stale, call `catch_up` first."""

@@ -7,6 +7,7 @@ from cuesta.domain.status import SILENCE_S
 from cuesta.protocol.report import Containment
 from cuesta.storage.collars.collar_states import REPORTED_CONTAINMENT
 from cuesta.storage.collars.escapes import record_lost_returns
+from cuesta.storage.collars.recording_gaps import SELECT_GAPS
 from cuesta.storage.connection.database import Connection
 
 IncidentKind = Literal["escaped", "unfenced", "silent", "unrecorded", "unknown_fence"]
@@ -15,6 +16,13 @@ _IS_UNFENCED = f"{REPORTED_CONTAINMENT} IN ({Containment.NO_FENCE}, {Containment
 # This is true for a row of `contacts` whose unfenced period has started or ended.
 HAS_UNFENCED_CHANGE = f"({_IS_UNFENCED}) = (unfenced_since IS NULL)"
 _NO_DETAILS = "NULL, NULL, NULL, NULL, false"  # These are the fields of `Incident` from `version` on.
+# A collar can have reported during a recording gap. $4 is the current time less `SILENCE_S`.
+_IS_UNPROVEN_SILENCE = f"""(kind = 'silent' AND (
+    SELECT least(periods.ended_at, $4 + {SILENCE_S}) - periods.started_at - sum(
+        least(g.ended_at, periods.ended_at, $4 + {SILENCE_S}) - greatest(g.started_at, periods.started_at)
+    ) <= {SILENCE_S}
+    FROM gaps g WHERE g.started_at < periods.ended_at AND g.ended_at > periods.started_at
+) IS TRUE)"""
 
 _UPDATE_UNFENCED_PERIODS = f"""
     WITH changed AS (
@@ -54,7 +62,8 @@ async def record_lost_period(connection: Connection, started_at: float) -> None:
     await record_lost_returns(connection)
     await connection.execute(
         """
-        WITH restore AS (INSERT INTO restores SELECT $1, version_floor FROM installation)
+        WITH restore AS (INSERT INTO restores SELECT $1, version_floor FROM installation),
+            watermarks AS (DELETE FROM recording_watermarks)
         INSERT INTO incidents (dev_eui, kind, started_at, ended_at)
         SELECT dev_eui, 'unrecorded', $1, date_part('epoch', clock_timestamp())
         FROM collars WHERE retired_at IS NULL
@@ -64,16 +73,26 @@ async def record_lost_period(connection: Connection, started_at: float) -> None:
 
 
 async def fetch_incidents(
-    connection: Connection, dev_euis: Collection[str], start: float, end: float, now: float, limit: int
+    connection: Connection,
+    ranch_id: str,
+    dev_euis: Collection[str],
+    start: float,
+    end: float,
+    now: float,
+    limit: int,
 ) -> list[Incident]:
     """Return up to `limit` incidents that overlap `start` to `end`, a silence that still lasts included."""
     rows = await connection.fetch(
         f"""
+        WITH gaps AS MATERIALIZED (SELECT started_at, ended_at FROM ({SELECT_GAPS}) AS g WHERE ranch_id = $6)
         SELECT * FROM (
             SELECT {", ".join(Incident._fields)} FROM incidents WHERE ended_at >= $2
             UNION ALL
             SELECT dev_eui, 'silent', coalesce(seen_at, registered_at), 'Infinity', {_NO_DETAILS}
             FROM collars LEFT JOIN contacts USING (dev_eui) WHERE coalesce(seen_at, registered_at) < $4
+            UNION ALL
+            SELECT dev_eui, 'unrecorded', started_at, ended_at, {_NO_DETAILS}
+            FROM gaps, unnest($1::text[]) AS dev_eui WHERE ended_at >= $2
             UNION ALL
             SELECT dev_eui, 'unknown_fence', min(lost_since), known_at, {_NO_DETAILS}
             FROM collars c, restores, LATERAL coalesce((
@@ -82,12 +101,14 @@ async def fetch_incidents(
                 ORDER BY version LIMIT 1
             ), 'Infinity') AS known_at
             WHERE known_at > greatest(lost_since, $2) GROUP BY dev_eui, known_at
-        ) AS periods WHERE dev_eui = ANY ($1) AND started_at <= $3 ORDER BY started_at, dev_eui, kind LIMIT $5
+        ) AS periods WHERE dev_eui = ANY ($1) AND started_at <= $3 AND NOT {_IS_UNPROVEN_SILENCE}
+        ORDER BY started_at, dev_eui, kind LIMIT $5
         """,
         dev_euis,
         start,
         end,
         now - SILENCE_S,
         limit,
+        ranch_id,
     )
     return [Incident(*row) for row in rows]

@@ -24,7 +24,7 @@ async def fetch_period_incidents(
         )
     start, end = min(span.start for span in spans.values()), max(span.end for span in spans.values())
     incidents = await fetch_incidents(
-        ranch.connection, list(periods), start, end, ranch.now, MAX_ENTRY_COUNT + 1
+        ranch.connection, ranch.ranch_id, list(periods), start, end, ranch.now, MAX_ENTRY_COUNT + 1
     )
     check_entry_count(len(incidents))
     result: list[tuple[Period, Incident]] = []

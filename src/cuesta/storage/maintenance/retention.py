@@ -115,7 +115,7 @@ _DELETE_INCIDENTS = """
                 SELECT FROM incidents WHERE dev_eui = r.dev_eui AND kind = 'escaped'
                     AND started_at <= r.reported_at AND ended_at >= $2
             )
-    )
+    ), gaps AS (DELETE FROM recording_gaps WHERE ranch_id = $1 AND ended_at < $2)
     DELETE FROM incidents WHERE dev_eui IN (SELECT dev_eui FROM collars WHERE ranch_id = $1) AND ended_at < $2
 """
 

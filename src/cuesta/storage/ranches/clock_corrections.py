@@ -30,6 +30,7 @@ _CONTACT_TIMES = [
     ("contacts", _OF_COLLARS, ["seen_at", "reported_at", "stored_reported_at", "position_at"]),
     ("contacts", _OF_COLLARS, ["unfenced_since", "checked_unfenced_since"]),
     ("incidents", f"{_OF_COLLARS} AND kind = 'unfenced'", ["started_at", "ended_at"]),
+    ("recording_gaps", f"{_OF_RANCH} AND started_at < $2", ["ended_at"]),
 ]
 
 

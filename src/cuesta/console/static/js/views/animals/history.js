@@ -25,7 +25,7 @@ const INCIDENT_TITLES = {
   escaped: translate("Outside its fence"),
   unfenced: translate("No fence was enforced"),
   silent: translate("No reports arrived"),
-  unrecorded: translate("Records were lost in a restore"),
+  unrecorded: translate("Records are incomplete after an outage or a restore"),
   unknown_fence: translate("Possibly a fence whose record was lost"),
 };
 

@@ -1,0 +1,50 @@
+"""The periods in which a ranch's reports can have been lost, although their webhooks succeeded.
+
+An owner holds reports in memory while it cannot write them. It advances a watermark whenever it has written
+all that change a status. If another term of ownership finds the watermark overdue, what the previous term
+held is lost, or will be ignored as older than the new term's contacts.
+"""
+
+import time
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from cuesta.storage.connection.database import Database
+
+MAX_WATERMARK_AGE_S = 5  # A takeover needs less time while the database is available.
+_IS_OVERDUE = f"stored.taken_at < clock_timestamp() - interval '{MAX_WATERMARK_AGE_S} s'"
+
+# An overdue watermark is a gap in progress, which disappears if the same term catches up.
+SELECT_GAPS = f"""
+    SELECT ranch_id, started_at, ended_at FROM recording_gaps
+    UNION ALL SELECT ranch_id, complete_until, 'Infinity' FROM recording_watermarks stored WHERE {_IS_OVERDUE}
+"""
+_ADVANCE_WATERMARKS = f"""
+    WITH batch AS (
+        SELECT * FROM unnest($1::text[], $2::text[], $3::float8[])
+            AS batch (ranch_id, term_id, complete_until)
+    ), gaps AS (
+        INSERT INTO recording_gaps SELECT ranch_id, stored.complete_until, batch.complete_until
+        FROM batch JOIN recording_watermarks stored USING (ranch_id)
+        WHERE stored.term_id <> batch.term_id AND {_IS_OVERDUE}
+            AND stored.complete_until < batch.complete_until
+        ORDER BY ranch_id ON CONFLICT DO NOTHING
+    )
+    INSERT INTO recording_watermarks
+    SELECT *, now() - make_interval(secs => $4) FROM batch ORDER BY ranch_id ON CONFLICT (ranch_id) DO UPDATE
+    SET term_id = excluded.term_id, complete_until = excluded.complete_until, taken_at = excluded.taken_at
+"""
+
+
+class Watermark(NamedTuple):
+    ranch_id: str
+    term_id: str  # This changes whenever another process can have handled the ranch's reports.
+    complete_until: float
+
+
+async def advance_watermarks(database: Database, watermarks: Sequence[Watermark], taken_at: float) -> None:
+    """`taken_at` is the monotonic time of `watermarks`, which can precede an outage."""
+    async with database.write(reuses_plans=True) as connection:
+        await connection.execute(
+            _ADVANCE_WATERMARKS, *zip(*watermarks, strict=True), time.monotonic() - taken_at
+        )

@@ -1,0 +1,35 @@
+"""A takeover after an outage leaves an `unrecorded` period, in which no silence is proven."""
+
+import time
+from math import inf
+
+import pytest
+
+from cuesta.storage.collars.incidents import fetch_incidents
+from cuesta.storage.collars.recording_gaps import Watermark, advance_watermarks
+from tests.support.storage import COW_1
+
+OVERDUE_AGE_S, CURRENT_AGE_S = 60, -3600
+
+
+@pytest.mark.parametrize(
+    ("watermarks", "expected"),
+    [
+        ([("a", 100, OVERDUE_AGE_S), ("b", 3000, CURRENT_AGE_S)], [("unrecorded", 100, 3000)]),
+        ([("a", 100, OVERDUE_AGE_S)], [("unrecorded", 100, inf)]),
+        (
+            [("a", 100, OVERDUE_AGE_S), ("b", 200, CURRENT_AGE_S)],
+            [("silent", 0, inf), ("unrecorded", 100, 200)],
+        ),
+        ([("a", 100, OVERDUE_AGE_S), ("a", 3000, CURRENT_AGE_S)], [("silent", 0, inf)]),
+        ([("a", 100, CURRENT_AGE_S), ("b", 101, CURRENT_AGE_S)], [("silent", 0, inf)]),
+    ],
+)
+async def test_only_an_overdue_watermark_that_its_term_never_advances_is_a_gap(ranch, watermarks, expected):
+    start = ranch.now
+    for term_id, offset_s, age_s in watermarks:
+        watermark = Watermark(ranch.id, term_id, start + offset_s)
+        await advance_watermarks(ranch.database, [watermark], time.monotonic() - age_s)
+    async with ranch.database.read() as connection:
+        incidents = await fetch_incidents(connection, ranch.id, [COW_1], 0, inf, start + 4000, 99)
+    assert [(each.kind, each.started_at - start, each.ended_at - start) for each in incidents] == expected
