@@ -113,8 +113,16 @@ async def test_the_time_zone_database_of_the_host_is_not_used(ranch, tmp_path):
     assert edit.activate_at.hour == 13
 
 
-@pytest.mark.parametrize("command", ["stop", "postpone", "update"])
+@pytest.mark.parametrize("command", ["postpone", "update"])
 async def test_plan_command_fails_if_a_release_has_suspended_the_moves(run_as_farmer, ranch, command):
     await run_as_farmer(ROTATE)
     await ranch.send_request("POST", "/release")
     assert "has suspended the moves of herd 'heifers'" in await run_as_farmer(f"plan {command} heifers", 2)
+
+
+async def test_plan_rotate_keeps_suspended_moves_and_plan_stop_drops_them(run_as_farmer, ranch):
+    await run_as_farmer(ROTATE)
+    await ranch.send_request("POST", "/release")
+    for command, is_suspended in [(ROTATE, True), ("plan stop heifers", False)]:
+        await run_as_farmer(command)
+        assert ("Suspended by" in await run_as_farmer("plan show heifers")) == is_suspended

@@ -5,6 +5,8 @@ import json
 from dataclasses import replace
 from math import inf
 
+from msgspec import structs
+
 from cuesta.checker.model import operations
 from cuesta.checker.model.comparison import (
     MismatchError,
@@ -25,13 +27,22 @@ _URGENT_TYPES = operations.ReleaseRanch | operations.UndoRelease
 
 def predict_model(model, step):
     try:
-        return apply_operation(model, step.operation, step.author)
+        return apply_operation(model, step.operation, step.author, step.mode == "reviewed")
     except RefusalError:
         return model
 
 
 def add_query(request, **query):
     return replace(request, query={**request.query, **query})
+
+
+def _list_risks(reply):
+    return {
+        (warning["code"], warning["severity"], warning["herd_id"], hazard_name)
+        for warning in reply.json.get("warnings", ())
+        for hazard_name in warning["parameters"].get("names", [None])
+        if warning["severity"] != "note"
+    }
 
 
 def _check_returned_plan(ranch, model, step, reply):
@@ -62,6 +73,8 @@ class Farmers:
                 ranch = self.world.ranches[step.ranch_index]
                 _check_returned_plan(ranch, predict_model(ranch.model, step), step, review)
                 reply = await self._save_reviewed(step, request, review)
+                if reply.refusal == "plan_changed":
+                    reply = await self._review_new_risks(step, request, review)
         else:
             reply = await self.send_request(step, request)
         if step.mode == "repeated" and not reply.refusal:
@@ -86,7 +99,7 @@ class Farmers:
         return self.record_replies(pairs if replies[1].json["changes"]["id"] == latest["id"] else pairs[::-1])
 
     async def interrupt_review(self, step, perform_step):
-        reviewed = step.reviewed
+        reviewed = structs.replace(step.reviewed, mode="reviewed")
         ranch = self.world.ranches[step.reviewed.ranch_index]
         request = self.build_request(reviewed)
         review = await self.send_request(reviewed, add_query(request, dry_run="true"))
@@ -161,6 +174,14 @@ class Farmers:
             require_equal("saved changes differ from the dry run", "the response", actual, expected)
         return reply
 
+    async def _review_new_risks(self, step, request, review):
+        """A report that the node has written since `review` can add a risk, which needs another review."""
+        new_review = await self.send_request(step, add_query(request, dry_run="true"))
+        if _list_risks(new_review) <= _list_risks(review):
+            raise MismatchError("plan_changed without a new risk", f"{review.json}, then {new_review.json}")
+        self.world.counts["reviews of a new risk"] += 1
+        return await self._save_reviewed(step, request, new_review)
+
     def record_replies(self, pairs):
         """Compare the replies to steps that ran in this order. After a mismatch, the model is unchanged."""
         world = self.world
@@ -186,7 +207,7 @@ class Farmers:
             return before
         if reply.refusal == "no_transit_fence":
             raise MismatchError("no_transit_fence", "any two of SHAPES can be joined")
-        after = check_outcome(before, step.operation, reply.refusal, step.author)
+        after = check_outcome(before, step.operation, reply.refusal, step.author, step.mode == "reviewed")
         if "changes" in reply.json:
             check_change_set(before, after, ranch.translator.parse_change_set(reply.json["changes"]), SHAPES)
             _check_returned_plan(ranch, after, step, reply)
@@ -196,7 +217,7 @@ class Farmers:
         """Return whether the manual permits this refusal, although it may not require it."""
         operation = step.operation
         label = getattr(operation, "change_label", getattr(operation, "edit_name", "")).partition(".")[0]
-        if refusal == "plan_changed" and label in model.changes:
+        if refusal == "plan_changed" and label in model.changes and step.mode != "reviewed":
             later_changes = list(model.changes.values())[model.changes[label].sequence + 1 :]
             has_other_author = any(change.author != step.author for change in later_changes)
             return has_other_author and getattr(operation, "scheduled_moves", None) == "cancel"

@@ -1,12 +1,13 @@
 """Collars that change their herd, animal or ranch between a change and its undo."""
 
+from dataclasses import replace
 from importlib.resources import files
 
 import pytest
 
 from cuesta.storage.collars.collar_states import find_ranch_ids
-from tests.support.api import HERD_ID, allocate_dev_euis, expect_refusal
-from tests.support.plans import list_names
+from tests.support.api import ADMIN_TOKEN, HERD_ID, allocate_dev_euis, expect_refusal
+from tests.support.plans import Farmer, list_names
 from tests.support.risks import list_codes
 
 
@@ -38,12 +39,46 @@ async def test_import_needs_confirmation_to_remove_a_suspended_fence(farmer, col
         await farmer.ranch.client.import_collars(content, expected_changes=preview.digest)
 
 
-async def test_joining_a_fenced_herd_names_the_suspended_pen(farmer, collars):
+@pytest.mark.parametrize("is_released_again", [False, True])
+async def test_suspended_pen_lasts_through_a_change_to_a_herd_that_was_fenced(
+    farmer, collars, is_released_again
+):
     await farmer.post("/herds", {"id": "cows", "dev_euis": collars[2:]})
     await farmer.move("Pen", collars[:1])
     await farmer.post("/release")
     await farmer.move("B", "cows")
+    if is_released_again:
+        await farmer.post("/release")
     result = await farmer.send("PATCH", f"/collars/{collars[0]}", {"herd_id": "cows"})
+    assert "drops_suspended_moves" not in list_codes(result)
+    assert (await farmer.deliver())[0] == (None if is_released_again else "Pen")
+    await farmer.post("/release/undo")
+    assert await farmer.deliver() == ["Pen", "A", "B"]
+
+
+async def test_joining_a_released_herd_revives_no_pen_that_has_resumed_and_ended(farmer, collars):
+    await farmer.post("/herds", {"id": "cows", "dev_euis": collars[2:]})
+    await farmer.move("Pen", collars[:1])
+    await farmer.post("/release")
+    await farmer.post(f"/herds/{HERD_ID}/undo")
+    await farmer.post("/rejoin", {"dev_euis": collars[:1]})
+    await farmer.send("PATCH", f"/collars/{collars[0]}", {"herd_id": "cows", "confirm_fence_removal": True})
+    await farmer.post("/release/undo")
+    assert await farmer.deliver() == ["A"] * 3
+
+
+@pytest.mark.parametrize("is_transfer", [False, True])
+async def test_collar_that_leaves_service_names_its_suspended_pen(farmer, neighbour, collars, is_transfer):
+    await neighbour.move("A")
+    await farmer.move("Pen", collars[:2])
+    await farmer.post("/release")
+    if is_transfer:
+        body = {"ranch_id": neighbour.ranch.id, "herd_id": HERD_ID}
+        result = await Farmer(replace(farmer.ranch, token=ADMIN_TOKEN)).post(
+            f"/collars/{collars[0]}/transfer", body
+        )
+    else:
+        result = await farmer.send("DELETE", f"/collars/{collars[0]}")
     warning = find_warning(result, "drops_suspended_moves")
     assert (list_names(warning["moves"]), warning["dev_euis"]) == (["Pen"], collars[:1])
 

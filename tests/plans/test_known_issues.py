@@ -53,36 +53,6 @@ async def test_a_report_that_was_altered_without_the_collar_key_ends_no_escape(s
 
 
 @mark_open_bug()
-async def test_an_empty_plan_drops_the_moves_that_a_release_has_suspended(farmer):
-    """docs/reference/plans.md#the-whole-plan: a plan replaces all pending moves."""
-    await farmer.move("B", day=1)
-    if IS_CONTROL:
-        await farmer.send("PUT", f"/herds/{HERD_ID}/plan", {"moves": []})
-    await farmer.post("/release")
-    await farmer.send("PUT", f"/herds/{HERD_ID}/plan", {"moves": []})
-    await farmer.post("/release/undo")
-    if "B" in (plan := await farmer.get_herd_plan()):
-        raise ViolationError(f"the plan is {plan} after the move to B was removed")
-    assert plan == ["A"]
-
-
-@mark_open_bug()
-async def test_a_pen_lasts_through_a_change_to_a_fenced_herd_during_a_release(farmer, collars):
-    """docs/reference/plans.md#pens: a pen lasts through changes of herd."""
-    await farmer.post("/herds", {"id": "cows", "dev_euis": collars[2:]})
-    await farmer.move("Pen", collars[:1])
-    await farmer.post("/release")
-    await farmer.move("B", "cows")
-    if not IS_CONTROL:
-        await farmer.send("PATCH", f"/collars/{collars[0]}", {"herd_id": "cows"})
-    await farmer.post("/release/undo")
-    enforced, *others = await farmer.deliver()
-    assert others == ["A", "B"]
-    if enforced != "Pen":
-        raise ViolationError(f"the penned collar enforces {enforced} after the release was undone")
-
-
-@mark_open_bug()
 @pytest.mark.parametrize("change", ["due_move", "new_herd"])
 async def test_a_move_can_be_scheduled_before_the_time_of_a_clock_that_was_ahead(farmer, collars, change):
     """P6: once the clock is correct, a move takes effect at its time."""

@@ -5,7 +5,9 @@ from dataclasses import replace
 import pytest
 
 from cuesta.protocol.report import HandoverState
+from cuesta.risk.warnings import Finding, Risk, build_warnings
 from cuesta.schema.ranches import RanchRequest
+from cuesta.storage.plans.reviews import compute_risk_digests, is_reviewed
 from tests.support.api import HERD_ID, allocate_dev_euis
 from tests.support.plans import Farmer, list_names
 from tests.support.risks import PLAN_PATH, deliver_plan, save_plan
@@ -71,6 +73,25 @@ async def test_an_undo_does_not_cancel_a_colleagues_later_move(farmer):
     await colleague.move("D", day=2)
     await farmer.undo(edit, scheduled_moves="keep", expected_changes=digest, refusal="plan_changed")
     assert await farmer.get_herd_plan() == ["B", "C", "D"]
+
+
+@pytest.mark.parametrize("collection", ["edits", "changes"])
+async def test_an_undo_drops_a_colleagues_transit_fence_only_after_a_review(farmer, collection):
+    colleague = Farmer(replace(farmer.ranch, token=(await farmer.ranch.admin.create_token("Luis")).token))
+    edit = await farmer.move("B", day=1)
+    await colleague.move("C", day=2, path="/transit-moves")
+    path = f"/{collection}/{edit['id'] if collection == 'edits' else edit['changes']['id']}/undo"
+    assert (await farmer.post(path, refusal="plan_changed"))["parameters"]["author"] == "Luis"
+    review = await farmer.post(path, dry_run="true")
+    assert ("drops_moves", "caution") in [(each["code"], each["severity"]) for each in review["warnings"]]
+    await farmer.post(path, expected_changes=review["changes"]["digest"])
+    assert await farmer.get_herd_plan() == ["A", "C"]
+
+
+def test_a_review_covers_a_risk_that_has_disappeared_for_one_of_two_herds():
+    findings = [Finding(Risk("keeps_fence", "caution"), herd_id, None) for herd_id in ("bulls", "cows")]
+    one, both = (compute_risk_digests(build_warnings(findings[:count])) for count in (1, 2))
+    assert (is_reviewed(one, both), is_reviewed(both, one)) == (True, False)
 
 
 async def test_undo_and_cancellation_keep_the_paddocks_name(farmer):

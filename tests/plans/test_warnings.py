@@ -200,7 +200,7 @@ async def test_fencing_a_released_herd_names_its_suspended_moves(farmer):
         [warning] = (await farmer.move("A", day=day, path="/edits/dry-run"))["warnings"]
         assert (warning["code"], warning["moves"]) == (code, suspended)
     [warning] = (await save_plan(farmer, []))["warnings"]
-    assert (warning["code"], warning["moves"]) == ("keeps_suspended_moves", suspended)
+    assert (warning["code"], warning["moves"]) == ("drops_suspended_moves", suspended)
 
 
 async def test_release_reaches_a_retired_collar_until_it_is_undone(farmer, collars):

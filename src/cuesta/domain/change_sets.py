@@ -83,7 +83,12 @@ def compare_states(before: PlanState, after: PlanState) -> ChangeSet:
         # A collar that leaves service is sent nothing, so it keeps its fence.
         if old.move.key != new.move.key and new_herd.key:
             fence_groups[new_herd.herd_id, old.move.edit_id, new.move.edit_id].append(subject)
-        if gained or lost or old.move.key != new.move.key or old_herd.herd_id != new_herd.herd_id:
+        is_changed = gained or lost or old.move.key != new.move.key or old_herd.herd_id != new_herd.herd_id
+        if (
+            is_changed
+            or old_herd.list_dropped_keys() != new_herd.list_dropped_keys()
+            or before.list_suspended_keys(dev_euis) != after.list_suspended_keys(dev_euis)
+        ):
             herd_keys |= {old_herd.key, new_herd.key} - {""}
         if old.is_individual and not new.is_individual:
             unpenned += dev_euis

@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from cuesta.domain.schedules import OVERTAKEN_MOVE_KEY, Schedule, compute_horizon
 from cuesta.domain.state import Cohort, EditDraft, Herd, NewEdit, PlanState
-from cuesta.domain.timelines import Step, Timeline, count_own_steps, list_live_keys
+from cuesta.domain.timelines import Step, Timeline, count_own_steps
 
 # A pending move has a handover also for a collar that has missed up to this many moves before it.
 MISSED_MOVE_LIMIT = 16
@@ -296,8 +296,7 @@ def _build_cohort(
 
 
 def _set_version(before: PlanState, herd: Herd, edit_versions: Mapping[str, int], spare_version: int) -> Herd:
-    earlier_moves = before.herds.get(herd.key, herd).moves
-    if list_live_keys(earlier_moves, before.now) == list_live_keys(herd.moves, before.now):
+    if before.herds.get(herd.key, herd).summarize_plan(before.now) == herd.summarize_plan(before.now):
         return herd
     versions = [edit_versions[move.edit_id] for move in herd.moves if move.edit_id in edit_versions]
     return replace(herd, version=max(versions, default=spare_version))

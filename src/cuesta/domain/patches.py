@@ -1,31 +1,39 @@
-"""A patch records the moves that a change added and removed, so that it can be undone. Stored as JSON."""
+"""Computes the patch of a change, and amends stored ones."""
 
-from msgspec import Struct
+from collections.abc import Callable
+
+from msgspec import structs
 
 from cuesta.domain.state import PlanState
-from cuesta.domain.timelines import Timeline
+from cuesta.domain.timelines import Patch, Timeline, TimelinePatch
 
-
-class TimelinePatch(Struct, frozen=True):
-    added_keys: frozenset[int]
-    removed_moves: Timeline = ()
-
-    def __bool__(self) -> bool:
-        return bool(self.added_keys or self.removed_moves)
-
-
-class Patch(Struct, frozen=True):
-    herds: dict[str, TimelinePatch] = {}  # The key is the herd key.
-    collars: list[tuple[frozenset[str], TimelinePatch]] = []
+_EMPTY_PART = TimelinePatch(frozenset())
 
 
 def compute_patch(before: PlanState, after: PlanState) -> Patch:
     herds = {key: _compare(herd.moves, after.herds[key].moves) for key, herd in before.herds.items()}
-    collars = [
+    for key, part in after.suspended_drops.herds.items():
+        moves = herds[key].removed_moves + part.removed_moves
+        herds[key] = TimelinePatch(herds[key].added_keys, moves, part.suspended_keys)
+    collars = after.suspended_drops.collars + [
         (cohort.dev_euis, _compare(before.get_origin(cohort).individual_moves, cohort.individual_moves))
         for cohort in after.cohorts
     ]
     return Patch({key: patch for key, patch in herds.items() if patch}, [each for each in collars if each[1]])
+
+
+def amend_individual_moves(
+    patch: Patch, dev_euis: frozenset[str], amend: Callable[[Timeline], Timeline]
+) -> Patch:
+    """Apply `amend` to the individual moves that an undo of `patch` restores for each of `dev_euis`."""
+    unlisted = dev_euis.difference(*(members for members, _ in patch.collars))
+    collars = []
+    for members, part in [*patch.collars, (unlisted, _EMPTY_PART)]:
+        if (selected := members & dev_euis) and (moves := amend(part.removed_moves)) != part.removed_moves:
+            collars += [(selected, structs.replace(part, removed_moves=moves)), (members - selected, part)]
+        else:
+            collars.append((members, part))
+    return Patch(patch.herds, [(members, part) for members, part in collars if members and part])
 
 
 def build_edit_patch(state: PlanState, edit_id: str) -> Patch:

@@ -4,14 +4,15 @@ import uuid
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, replace
+from functools import partial
 
 from msgspec import structs
 
 from cuesta.domain.errors import ConflictError, InvalidInputError
-from cuesta.domain.patches import Patch
+from cuesta.domain.patches import amend_individual_moves
 from cuesta.domain.schedules import build_unknown_schedule
 from cuesta.domain.state import NO_HERD, Cohort, EditCopy, Herd, PlanState
-from cuesta.domain.timelines import Move, Timeline, fix_past_end, list_live_moves
+from cuesta.domain.timelines import Move, Patch, Timeline, fix_past_end, list_live_moves
 from cuesta.plurals import format_count
 
 
@@ -88,21 +89,16 @@ def regroup_patch(patch: Patch, former: PlanState, dev_euis: frozenset[str]) -> 
 
     A move that has already ended by its herd's timeline in `former` stays ended.
     """
-    collars = []
-    for members, part in patch.collars:
-        unchanged = members
-        for cohort in former.partition_cohorts(members & dev_euis)[0]:
-            herd_moves = former.get_herd_of(cohort).moves
-            moves = tuple(
-                _follow_new_herd(fix_past_end(move, herd_moves, former.now), former.now)
-                for move in part.removed_moves
-            )
-            if moves != part.removed_moves:
-                unchanged -= cohort.dev_euis
-                collars.append((cohort.dev_euis, structs.replace(part, removed_moves=moves)))
-        if unchanged:
-            collars.append((unchanged, part))
-    return Patch(patch.herds, collars)
+
+    def regroup_moves(herd_moves: Timeline, moves: Timeline) -> Timeline:
+        return tuple(
+            _follow_new_herd(fix_past_end(move, herd_moves, former.now), former.now) for move in moves
+        )
+
+    for cohort in former.partition_cohorts(dev_euis)[0]:
+        amend = partial(regroup_moves, former.get_herd_of(cohort).moves)
+        patch = amend_individual_moves(patch, cohort.dev_euis, amend)
+    return patch
 
 
 def join_herds(state: PlanState, herd_ids: Mapping[str, str], options: Regrouping) -> PlanState:

@@ -1,6 +1,6 @@
 """Operations that remove or restore moves: cancellation, rejoining and undo."""
 
-from collections.abc import Callable, Mapping, Set
+from collections.abc import Callable, Set
 from dataclasses import replace
 from operator import attrgetter
 
@@ -8,13 +8,14 @@ from msgspec import structs
 
 from cuesta.domain.editing import ScheduledMoveError, ScheduledMovePolicy, set_moves
 from cuesta.domain.errors import ConflictError
-from cuesta.domain.patches import Patch, TimelinePatch
 from cuesta.domain.regrouping import copy_moves
-from cuesta.domain.state import Cohort, EditDraft, NewEdit, PlanState
+from cuesta.domain.state import Cohort, EditCopy, EditDraft, Herd, NewEdit, PlanState
 from cuesta.domain.timelines import (
     NO_MOVE,
     Move,
+    Patch,
     Timeline,
+    TimelinePatch,
     drop_ended_moves,
     get_due_move,
     list_live_keys,
@@ -30,30 +31,52 @@ class HistoryUnavailableError(ConflictError):
         super().__init__(message, "history_unavailable")
 
 
+def list_cancelled_keys(timeline: Timeline, edit_id: str, now: float) -> set[int]:
+    """Return the keys of the moves that a cancellation of `edit_id` drops."""
+    keys = set[int]()
+    for move in list_pending_moves(timeline, now):
+        parts = move, find_destination(timeline, move) or move
+        if any(part.edit_id == edit_id for part in parts):
+            keys.update(part.key for part in parts)
+    return keys
+
+
 def cancel_move(state: PlanState, edit_id: str) -> PlanState:
+    """The suspended moves of `edit_id` must already be dropped in `state`."""
+
     def drop_move(timeline: Timeline) -> Timeline:
-        dropped_keys = set[int]()
-        for move in list_pending_moves(timeline, state.now):
-            parts = move, find_destination(timeline, move) or move
-            if any(part.edit_id == edit_id for part in parts):
-                dropped_keys.update(part.key for part in parts)
-        return tuple(move for move in timeline if move.key not in dropped_keys) if dropped_keys else timeline
+        keys = list_cancelled_keys(timeline, edit_id, state.now)
+        return tuple(move for move in timeline if move.key not in keys) if keys else timeline
 
     cohorts = [replace(each, individual_moves=drop_move(each.individual_moves)) for each in state.cohorts]
     result = replace(state, cohorts=cohorts)
     for herd in state.herds.values():
         if (moves := drop_move(herd.moves)) is not herd.moves:
             result = set_moves(result, herd, moves)
-    if result == state:
+    if result == state and state.suspended_drops == Patch():
         raise ConflictError(f"edit {edit_id} is not a pending scheduled move; undo it instead", "not_pending")
     return result
 
 
 def rejoin_herds(state: PlanState, dev_euis: Set[str]) -> PlanState:
+    """The suspended individual moves of `dev_euis` must already be dropped in `state`."""
     selected, others = state.partition_cohorts(dev_euis)
-    if not any(cohort.individual_moves for cohort in selected):
+    if not (state.suspended_drops.collars or any(cohort.individual_moves for cohort in selected)):
         raise ConflictError("none of the collars has an individual fence or move", "not_penned")
     return replace(state, cohorts=others + [replace(cohort, individual_moves=()) for cohort in selected])
+
+
+def select_herd_part(patch: Patch, herd: Herd) -> tuple[TimelinePatch, list[EditCopy]]:
+    """Return the herd's own part of `patch`, or a copy of an ancestor's, with the edits that this needs."""
+    for key in (herd.key, *herd.source_keys):
+        if part := patch.herds.get(key):
+            dropped_keys = {
+                each for move in herd.moves if move.key in part.added_keys for each in move.dropped_keys
+            }
+            moves = tuple(move for move in part.removed_moves if move.key not in dropped_keys)
+            moves, copies = (moves, []) if key == herd.key else copy_moves(moves, herd.key)
+            return structs.replace(part, removed_moves=moves), copies
+    return TimelinePatch(frozenset()), []
 
 
 def revert_patch(
@@ -63,14 +86,8 @@ def revert_patch(
     now = state.now
     reverted_keys = set()
     for herd in [herd for key, herd in state.herds.items() if key in herd_keys]:
-        source_key = next((key for key in (herd.key, *herd.source_keys) if key in patch.herds), None)
-        if source_key is None:
-            continue
-        part = patch.herds[source_key]
-        removed, copies = (
-            (part.removed_moves, []) if source_key == herd.key else copy_moves(part.removed_moves, herd.key)
-        )
-        moves = _revert(herd.moves, TimelinePatch(part.added_keys, removed), now, policy, drop_stale_transits)
+        part, copies = select_herd_part(patch, herd)
+        moves = _revert(herd.moves, part, now, policy, drop_stale_transits) if part else herd.moves
         if moves is not herd.moves:
             state = replace(set_moves(state, herd, moves), edit_copies=(*state.edit_copies, *copies))
             reverted_keys.add(herd.key)
@@ -94,12 +111,9 @@ def revert_patch(
     return state
 
 
-def is_revertible(state: PlanState, patch: Patch) -> bool:
-    """Return whether an undo of `patch` would change a due or pending move."""
-    reverted = revert_patch(state, patch, patch.herds.keys(), "keep")
-    return reverted.herds != state.herds or any(
-        cohort.individual_moves != state.get_origin(cohort).individual_moves for cohort in reverted.cohorts
-    )
+def is_superseded(timeline: Timeline, patch: TimelinePatch, now: float) -> bool:
+    """Return whether `patch` added moves, none of which is due or pending any more."""
+    return bool(patch.added_keys) and patch.added_keys.isdisjoint(list_live_keys(timeline, now))
 
 
 def find_release_move(state: PlanState) -> Move:
@@ -119,10 +133,11 @@ def list_release_ids(state: PlanState) -> set[str]:
     return {move.release_id for herd in state.herds.values() for move in herd.moves if move.release_id}
 
 
-def revert_releases(state: PlanState, patches: Mapping[str, Patch]) -> PlanState:
-    """Undo releases, the latest first, until no herd is released. `patches` has those of all releases."""
+def revert_releases(state: PlanState) -> PlanState:
+    """Undo releases, the latest first, until no herd is released."""
     while release_id := find_release_id(state):
-        reverted = revert_patch(state, patches.get(release_id, Patch()), state.herds.keys(), "keep")
+        patch = state.release_patches.get(release_id, Patch())
+        reverted = revert_patch(state, patch, state.herds.keys(), "keep")
         if find_release_id(reverted) == release_id:
             raise HistoryUnavailableError
         state = reverted
@@ -143,7 +158,7 @@ def restate_due_fences(before: PlanState, after: PlanState, draft: EditDraft) ->
 
     herds = []
     for herd in sorted(after.herds.values(), key=lambda herd: herd.herd_id):
-        if list_live_keys(herd.moves, now) != list_live_keys(before.herds[herd.key].moves, now):
+        if herd.summarize_plan(now) != before.herds[herd.key].summarize_plan(now):
             due_move = get_due_move(herd.moves, now)
             restated = structs.replace(
                 due_move,
@@ -158,7 +173,8 @@ def restate_due_fences(before: PlanState, after: PlanState, draft: EditDraft) ->
     cohorts = []
     for cohort in after.cohorts:
         edit_id = None
-        if _summarize_plan(after, cohort) != _summarize_plan(before, before.get_origin(cohort)):
+        origin = replace(before.get_origin(cohort), dev_euis=cohort.dev_euis)
+        if _summarize_plan(after, cohort) != _summarize_plan(before, origin):
             step = after.list_steps(cohort)[0]
             is_restated = cohort.herd_key in restated_keys and not step.is_individual
             edit_id = step.move.edit_id if is_restated else create_edit(None, step.move.edit_id)
@@ -170,7 +186,8 @@ def restate_due_fences(before: PlanState, after: PlanState, draft: EditDraft) ->
 
 def _summarize_plan(state: PlanState, cohort: Cohort) -> object:
     steps = [(step.starts_at, step.move.key) for step in state.list_steps(cohort)]
-    return steps, list_live_keys(cohort.individual_moves, state.now)
+    suspensions = state.list_suspended_keys(cohort.dev_euis), state.get_herd_of(cohort).list_dropped_keys()
+    return steps, list_live_keys(cohort.individual_moves, state.now), suspensions
 
 
 def _revert(
@@ -182,7 +199,7 @@ def _revert(
 ) -> Timeline:
     """Return `timeline` itself if no due or pending move would change."""
     live_keys = list_live_keys(timeline, now)
-    if patch.added_keys and patch.added_keys.isdisjoint(live_keys):
+    if is_superseded(timeline, patch, now):
         return timeline
     if any(move.is_oldest and move.key in patch.added_keys for move in timeline):
         raise HistoryUnavailableError

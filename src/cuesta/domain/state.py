@@ -10,12 +10,14 @@ from cuesta.domain.errors import NotFoundError
 from cuesta.domain.schedules import Schedule
 from cuesta.domain.timelines import (
     Move,
+    Patch,
     Step,
     Timeline,
     drop_ended_moves,
     drop_old_moves,
     list_herd_steps,
     list_individual_steps,
+    list_live_keys,
 )
 from cuesta.protocol.fence import NO_FENCE, Fence
 
@@ -59,6 +61,14 @@ class Herd:
     # These are the herds from which this herd's timeline descends, the nearest first.
     source_keys: Sequence[str] = ()
 
+    def list_dropped_keys(self) -> set[int]:
+        """Return the keys of the suspended moves that will not resume."""
+        return {key for move in self.moves for key in move.dropped_keys}
+
+    def summarize_plan(self, now: float) -> object:
+        """Return a value that changes with the herd's due, pending and suspended moves."""
+        return list_live_keys(self.moves, now), self.list_dropped_keys()
+
 
 NO_HERD = Herd("", "")  # This is the herd of collars that are not in service.
 
@@ -96,6 +106,9 @@ class PlanState:
     former_moves: Mapping[str, Move] = field(default_factory=dict)
     # This maps the DevEUI of a replacement collar to that of the collar which it replaces.
     replaced_dev_euis: Mapping[str, str] = field(default_factory=dict)
+    # While a herd is released, these are the releases' patches, by change id. They hold what is suspended.
+    release_patches: Mapping[str, Patch] = field(default_factory=dict)
+    suspended_drops: Patch = field(default_factory=Patch)  # The operation has dropped these suspended moves.
 
     @cached_property
     def herds_by_id(self) -> dict[str, Herd]:
@@ -151,6 +164,16 @@ class PlanState:
             if len(common) < len(cohort.dev_euis):
                 others.append(replace(cohort, dev_euis=cohort.dev_euis - common) if common else cohort)
         return selected, others
+
+    def list_suspended_keys(self, dev_euis: Set[str]) -> set[tuple[str, int]]:
+        """Return a DevEUI and a key for each individual move of `dev_euis` in `release_patches`."""
+        return {
+            (dev_eui, move.key)
+            for patch in self.release_patches.values()
+            for members, part in patch.collars
+            for dev_eui in members & dev_euis
+            for move in part.removed_moves
+        }
 
     def drop_past_moves(self) -> "PlanState":
         cohorts = []

@@ -1,11 +1,10 @@
 """What the undo of an emergency release would bring back."""
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from msgspec import structs
 
-from cuesta.domain.patches import Patch
 from cuesta.domain.regrouping import list_regrouped_collars
 from cuesta.domain.reverting import HistoryUnavailableError, revert_releases
 from cuesta.domain.state import Cohort, PlanState
@@ -13,7 +12,7 @@ from cuesta.domain.timelines import Move, list_live_moves, list_pending_moves, s
 
 
 class ForfeitedMove(NamedTuple):
-    """A suspended move that will not resume for `dev_euis`, because they leave the herd `herd_id`."""
+    """A suspended move that will not resume for `dev_euis`, which were in the herd `herd_id`."""
 
     herd_id: str
     dev_euis: frozenset[str]
@@ -21,17 +20,17 @@ class ForfeitedMove(NamedTuple):
     removes_fence: bool  # The undo of the release would have given them a fence, and now gives them none.
 
 
-def resume_plans(state: PlanState, patches: Mapping[str, Patch]) -> PlanState:
+def resume_plans(state: PlanState) -> PlanState:
     """Return the plans after an undo of the releases, or `state` if data retention prevents that undo."""
     try:
-        return revert_releases(state, patches)
+        return revert_releases(state)
     except HistoryUnavailableError:
         return state
 
 
-def list_suspended_moves(state: PlanState, patches: Mapping[str, Patch]) -> dict[str, list[Move]]:
+def list_suspended_moves(state: PlanState) -> dict[str, list[Move]]:
     """Return, by herd key, the pending moves and the pens that `resume_plans` brings back."""
-    resumed = resume_plans(state, patches)
+    resumed = resume_plans(state)
     if resumed is state:
         return {}
 
@@ -46,12 +45,44 @@ def list_suspended_moves(state: PlanState, patches: Mapping[str, Patch]) -> dict
     }
 
 
-def list_forfeited_moves(
-    before: PlanState, after: PlanState, patches: Mapping[str, Patch]
+def list_forfeited_moves(before: PlanState, after: PlanState) -> list[ForfeitedMove]:
+    if before is after or not before.release_patches:
+        return []
+    resumed = resume_plans(before)
+    return [
+        *_list_dropped_moves(after),
+        *_list_moves_of_removed_collars(before, after, resumed),
+        *_list_moves_of_regrouped_collars(before, after, resumed),
+    ]
+
+
+def _list_dropped_moves(state: PlanState) -> Iterator[ForfeitedMove]:
+    for key, part in state.suspended_drops.herds.items():
+        for move in part.removed_moves:
+            yield ForfeitedMove(state.herds[key].herd_id, frozenset(), move, False)
+    for dev_euis, part in state.suspended_drops.collars:
+        for cohort in state.partition_cohorts(dev_euis)[0]:
+            for move in _subtract_moves(state, list_live_moves(part.removed_moves, state.now), ()):
+                yield ForfeitedMove(state.get_herd_of(cohort).herd_id, cohort.dev_euis, move, False)
+
+
+def _list_moves_of_removed_collars(
+    before: PlanState, after: PlanState, resumed_before: PlanState
 ) -> Iterator[ForfeitedMove]:
-    if not (patches and (dev_euis := list_regrouped_collars(before, after))):
+    """Yield the suspended individual moves of the collars that are retired or transferred."""
+    for cohort in (each for each in after.cohorts if not each.herd_key):
+        for origin in resumed_before.partition_cohorts(cohort.dev_euis)[0]:
+            moves = list_live_moves(origin.individual_moves, before.now)
+            for move in _subtract_moves(resumed_before, moves, before.get_origin(cohort).individual_moves):
+                yield ForfeitedMove(before.get_herd_of(origin).herd_id, origin.dev_euis, move, False)
+
+
+def _list_moves_of_regrouped_collars(
+    before: PlanState, after: PlanState, resumed_before: PlanState
+) -> Iterator[ForfeitedMove]:
+    if not (dev_euis := list_regrouped_collars(before, after)):
         return
-    resumed_before, resumed_after = resume_plans(before, patches), resume_plans(after, patches)
+    resumed_after = resume_plans(after)
     for cohort in resumed_after.partition_cohorts(dev_euis)[0]:
         kept_moves = _list_moves(resumed_after, cohort)
         # The change set reports the loss of a move that is not suspended.

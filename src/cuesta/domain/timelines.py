@@ -42,6 +42,7 @@ class Move(Struct, frozen=True, omit_defaults=True, gc=False):
     transit: Transit | None = None
     partner_key: int = 0  # If a plan saved this part of a transit move, this is the key of the other part.
     release_id: str | None = None  # This identifies the change that released the ranch.
+    dropped_keys: tuple[int, ...] = ()  # The release has suspended these herd moves, and they were dropped.
     # An individual move ends at `ends_at`, or at its herd's first scheduled move after `ends_after`.
     ends_at: float | None = None
     ends_after: float | None = None
@@ -51,6 +52,22 @@ class Move(Struct, frozen=True, omit_defaults=True, gc=False):
 NO_MOVE = Move(0, "", 0.0)
 FORMER_MOVE_KEY = -1  # The move is in no timeline, but a retired collar still has its fence.
 Timeline = tuple[Move, ...]  # The moves are in the order of `sort_moves`.
+
+
+class TimelinePatch(Struct, frozen=True, omit_defaults=True):
+    added_keys: frozenset[int]
+    removed_moves: Timeline = ()
+    suspended_keys: frozenset[int] = frozenset()  # A release had suspended these of `removed_moves`.
+
+    def __bool__(self) -> bool:
+        return bool(self.added_keys or self.removed_moves)
+
+
+class Patch(Struct, frozen=True):
+    """The moves that a change added and removed, so that it can be undone. Stored as JSON."""
+
+    herds: dict[str, TimelinePatch] = {}  # The key is the herd key.
+    collars: list[tuple[frozenset[str], TimelinePatch]] = []
 
 
 class Step(NamedTuple):

@@ -113,6 +113,9 @@ class PlanRequest(RequestModel):
     version: Version | None = Field(default=None, description="As read. It acts as `expected_version`.")
     expected_version: Version | None = None
     confirm_far_fence: StrictBool = False
+    suspended_moves: list[MoveReference] = Field(
+        default=[], description="As read. These moves stay suspended, and the herd's others are dropped."
+    )
 
     @model_validator(mode="before")
     @classmethod

@@ -51,12 +51,12 @@ def summarize_moves(moves: Iterable[Move]) -> list[ListedMove]:
 
 
 def check_outcome(
-    before: RanchModel, operation: Operation, refusal: str | None, author: str = ""
+    before: RanchModel, operation: Operation, refusal: str | None, author: str = "", is_reviewed: bool = False
 ) -> RanchModel:
     """Return the ranch after `operation`. The manual does not order refusals, so their codes may differ."""
     name = type(operation).__name__
     try:
-        after = apply_operation(before, operation, author)
+        after = apply_operation(before, operation, author, is_reviewed)
     except RefusalError as error:
         if refusal is None:
             raise MismatchError(f"{name} was saved", f"expected the refusal {error}") from None

@@ -4,7 +4,16 @@ from collections.abc import Iterable
 from math import ceil
 
 from cuesta.checker.model import operations
-from cuesta.checker.model.state import NO_MOVE, Collar, Move, RanchModel, RefusalError, UnspecifiedError
+from cuesta.checker.model.state import (
+    NO_MOVE,
+    Collar,
+    Move,
+    RanchModel,
+    RefusalError,
+    Timeline,
+    UnspecifiedError,
+)
+from cuesta.checker.model.suspensions import drop_suspended_moves
 
 _PAST_TOLERANCE_S = 300
 _DEFAULT_TRANSIT_S = 3600
@@ -123,6 +132,7 @@ def replace_plan(ranch: RanchModel, plan: operations.ReplacePlan) -> None:
         raise RefusalError("invalid_request")
     pending = {_get_plan_fields(move): move for move in ranch.list_pending_moves(key)}
     ranch.drop_moves(key, pending.values())
+    drop_suspended_moves(ranch, key, key, lambda moves: (move for move in moves if move.time_s > ranch.now_s))
     for index, (time_s, shape) in enumerate(plan.moves):
         move = ranch.create_move(f"{plan.label}.{index}", shape, time_s)
         ranch.add_moves(key, [pending.get(_get_plan_fields(move), move)])
@@ -134,24 +144,20 @@ def _get_plan_fields(move: Move) -> tuple[object, ...]:
 
 
 def cancel_edit(ranch: RanchModel, cancellation: operations.CancelEdit) -> None:
-    name = cancellation.edit_name
-    matches = [
-        (key, move) for key in ranch.timelines for move in ranch.list_pending_moves(key) if move.name == name
-    ]
-    if not matches:
+    def select_moves(moves: Timeline) -> list[Move]:
+        pending = [move for move in moves if move.time_s > ranch.now_s]
+        matches = [move for move in pending if move.name == cancellation.edit_name]
+        parts = [each for move in matches for each in pending if each.sequence == move.sequence]
+        return parts if any(part.destination_s is not None for part in parts) else matches
+
+    herd_keys = {key: key for key in ranch.herd_keys.values()}
+    herd_keys |= {collar.timeline_key: collar.herd_key for collar in ranch.collars.values()}
+    is_pending = any(map(select_moves, ranch.timelines.values()))
+    for key, herd_key in herd_keys.items():
+        ranch.drop_moves(key, select_moves(ranch.timelines[key]))
+        drop_suspended_moves(ranch, herd_key, key, select_moves)
+    if not (is_pending or ranch.suspended_drops):
         raise RefusalError("not_pending")
-    for key, move in matches:
-        ranch.drop_moves(key, [move])
-        parts = [move, *(each for each in ranch.list_pending_moves(key) if each.sequence == move.sequence)]
-        if any(part.destination_s is not None for part in parts):
-            ranch.drop_moves(key, parts)
-
-
-def rejoin_herd(ranch: RanchModel, rejoining: operations.RejoinHerd) -> None:
-    keys = [ranch.get_collar(dev_eui).timeline_key for dev_eui in rejoining.dev_euis]
-    if not any(map(ranch.list_live_moves, keys)):
-        raise RefusalError("not_penned")
-    ranch.timelines |= dict.fromkeys(keys, ())
 
 
 def release_ranch(ranch: RanchModel, release: operations.ReleaseRanch) -> None:

@@ -2,10 +2,10 @@
 
 from collections.abc import Collection, Sequence
 
-from cuesta.checker.model import operations
+from cuesta.checker.model import operations, suspensions
 from cuesta.checker.model.operations import CollarEntry, RegisterCollars
 from cuesta.checker.model.state import Collar, Delta, RanchModel, RefusalError, Timeline, UnspecifiedError
-from cuesta.checker.model.undo import copy_without_releases
+from cuesta.checker.model.undo import copy_without_releases, revert_delta
 
 
 def register_collars(ranch: RanchModel, registration: RegisterCollars) -> None:
@@ -22,9 +22,11 @@ def register_collars(ranch: RanchModel, registration: RegisterCollars) -> None:
         ranch.timelines.setdefault(collar.timeline_key, ())
         ranch.retired_dev_euis.discard(entry.dev_eui)
         if (herd_key := ranch.herd_keys[entry.herd_id]) != collar.herd_key:
-            if collar.herd_key:
-                _record_past_ends(ranch, resumed, collar)
-            collar = collar._replace(herd_key=herd_key, joined_s=ranch.now_s)
+            former = collar
+            ranch.collars[entry.dev_eui] = collar = collar._replace(herd_key=herd_key, joined_s=ranch.now_s)
+            if former.herd_key:
+                _record_past_ends(ranch, resumed, former)
+                _regroup_suspended_pens(ranch, former.herd_key, collar)
         ranch.collars[entry.dev_eui] = collar._replace(animal_id=entry.animal_id or collar.animal_id)
     animal_ids = [collar.animal_id for collar in ranch.collars.values() if collar.animal_id]
     if len(set(animal_ids)) < len(animal_ids):
@@ -36,15 +38,49 @@ def register_collars(ranch: RanchModel, registration: RegisterCollars) -> None:
 def _record_past_ends(ranch: RanchModel, resumed: RanchModel, collar: Collar) -> None:
     """A dropped move that has ended in the herd which `collar` leaves stays ended if an undo restores it."""
     key = collar.timeline_key
+
+    def record_ends(moves: Timeline) -> Timeline:
+        return tuple(
+            move._replace(until_s=end_s, ends_at_herd_move=False)
+            if (end_s := resumed.get_end_time(collar, move)) <= ranch.now_s
+            else move
+            for move in moves
+        )
+
     for label, change in ranch.changes.items():
-        if delta := change.deltas.get(key):
-            dropped = tuple(
-                move._replace(until_s=end_s, ends_at_herd_move=False)
-                if (end_s := resumed.get_end_time(collar, move)) <= ranch.now_s
-                else move
-                for move in delta.dropped
-            )
-            ranch.changes[label] = change._replace(deltas=change.deltas | {key: Delta(delta.added, dropped)})
+        deltas = change.deltas
+        if delta := deltas.get(key):
+            deltas = deltas | {key: Delta(delta.added, record_ends(delta.dropped))}
+        drops = tuple(
+            each._replace(moves=record_ends(each.moves)) if each.timeline_key == key else each
+            for each in change.suspended_drops
+        )
+        ranch.changes[label] = change._replace(deltas=deltas, suspended_drops=drops)
+
+
+def _regroup_suspended_pens(ranch: RanchModel, former_herd_key: str, collar: Collar) -> None:
+    """A suspended pen stays suspended in a released herd, resumes in a fenced one, and is otherwise lost."""
+    key = collar.timeline_key
+    old_labels = suspensions.list_active_releases(ranch, former_herd_key)
+    new_labels = suspensions.list_active_releases(ranch, collar.herd_key)
+    for label in set(new_labels).difference(old_labels):
+        suspensions.take_suspended_moves(ranch, label, key)
+    for label in (each for each in old_labels if each not in new_labels):
+        moves = suspensions.take_suspended_moves(ranch, label, key)
+        if new_labels:
+            suspensions.suspend_moves(ranch, new_labels[0], key, moves)
+        elif ranch.get_current_move(collar.herd_key).fence:
+            revert_delta(ranch, key, Delta((), moves))
+
+
+def rejoin_herd(ranch: RanchModel, rejoining: operations.RejoinHerd) -> None:
+    resumed = copy_without_releases(ranch)
+    collars = map(ranch.get_collar, rejoining.dev_euis)
+    if not (penned := [collar for collar in collars if resumed.timelines[collar.timeline_key]]):
+        raise RefusalError("not_penned")
+    for collar in penned:
+        ranch.timelines[collar.timeline_key] = ()
+        suspensions.drop_suspended_moves(ranch, collar.herd_key, collar.timeline_key, tuple)
 
 
 def is_fence_removed(before: RanchModel, after: RanchModel, dev_euis: Collection[str]) -> bool:

@@ -49,6 +49,14 @@ class Delta(NamedTuple):
     dropped: Timeline
 
 
+class Suspension(NamedTuple):
+    """Moves of one timeline that a release has suspended."""
+
+    release_label: str
+    timeline_key: str
+    moves: Timeline
+
+
 class Change(NamedTuple):
     sequence: int
     author: str
@@ -56,6 +64,7 @@ class Change(NamedTuple):
     is_undoable: bool
     is_individual: bool
     is_plan: bool
+    suspended_drops: tuple[Suspension, ...]
 
 
 @dataclass
@@ -74,6 +83,7 @@ class RanchModel:
     reassigned_moves: set[tuple[str, str]] = field(default_factory=set)  # Each is a timeline key and a name.
     # The API has shown, since the latest operation, that all collars of these herds have these due moves.
     delivered_moves: frozenset[tuple[str, str]] = frozenset()
+    suspended_drops: tuple[Suspension, ...] = ()  # The operation that is being applied has dropped these.
     max_move_count: int = 0  # This is the highest move count of any timeline so far.
 
     def copy(self) -> Self:

@@ -1,6 +1,7 @@
 """Applies an operation to the model, and records its change for a later undo."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from typing import Any
 
 from cuesta.checker.model import edits, herds, operations, undo
@@ -13,7 +14,7 @@ _UNDOABLE_HANDLERS: _Handlers = {
     operations.SaveTransit: edits.save_transit,
     operations.ReplacePlan: edits.replace_plan,
     operations.CancelEdit: edits.cancel_edit,
-    operations.RejoinHerd: edits.rejoin_herd,
+    operations.RejoinHerd: herds.rejoin_herd,
     operations.ReleaseRanch: edits.release_ranch,
     operations.UndoEdit: undo.undo_edit,
     operations.UndoChange: undo.undo_change,
@@ -32,14 +33,16 @@ _HANDLERS: _Handlers = {
 }
 
 
-def apply_operation(before: RanchModel, operation: operations.Operation, author: str = "") -> RanchModel:
+def apply_operation(
+    before: RanchModel, operation: operations.Operation, author: str = "", is_reviewed: bool = False
+) -> RanchModel:
     """Return the ranch after `operation`, or raise RefusalError or UnspecifiedError."""
-    ranch = before.copy()
-    ranch.author = author
-    ranch.delivered_moves = frozenset()
+    ranch = replace(before.copy(), author=author, delivered_moves=frozenset(), suspended_drops=())
     _HANDLERS[type(operation)](ranch, operation)
     keys = [key for key, moves in ranch.timelines.items() if moves != before.timelines.get(key, ())]
     edits.drop_unused_transits(ranch, keys)
+    if not is_reviewed:
+        undo.protect_later_moves(before, ranch, operation)
     ranch.max_move_count = max([ranch.max_move_count, *(len(ranch.timelines[key]) for key in keys)])
     deltas = {
         key: Delta(tuple(set(moves).difference(old_moves)), tuple(set(old_moves).difference(moves)))
@@ -55,13 +58,15 @@ def apply_operation(before: RanchModel, operation: operations.Operation, author:
             if (move := ranch.get_current_move(key)) != before.get_current_move(key)
             or (key, move.name) in before.delivered_moves
         }
+    changed_keys = {*deltas, *(each.timeline_key for each in ranch.suspended_drops)}
     ranch.changes[operation.label] = Change(
         len(ranch.changes),
         author,
         deltas,
         is_undoable=type(operation) in _UNDOABLE_HANDLERS,
-        is_individual=deltas.keys().isdisjoint(ranch.herd_keys.values()),
+        is_individual=changed_keys.isdisjoint(ranch.herd_keys.values()),
         is_plan=isinstance(operation, operations.ReplacePlan),
+        suspended_drops=ranch.suspended_drops,
     )
     ranch.drop_ended_moves(ranch.collars.values())  # No undo restores an ended move.
     return ranch

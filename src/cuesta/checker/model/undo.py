@@ -10,6 +10,7 @@ from cuesta.checker.model.state import (
     UnspecifiedError,
     pair_plans,
 )
+from cuesta.checker.model.suspensions import restore_suspended_moves
 
 
 def undo_change(ranch: RanchModel, undo: operations.UndoChange) -> None:
@@ -24,21 +25,39 @@ def undo_edit(ranch: RanchModel, undo: operations.UndoEdit) -> None:
             key: Delta(tuple(move for move in delta.added if move.name == undo.edit_name), ())
             for key, delta in change.deltas.items()
         }
-        change = change._replace(deltas=deltas)
-    _revert_change(ranch, change)
+        change = change._replace(deltas=deltas, suspended_drops=())
+    deltas = _revert_change(ranch, change)
     added_moves = (move for delta in change.deltas.values() for move in delta.added)
     is_release = any(move.release_label == undo.edit_name for move in added_moves)
-    for key, delta in change.deltas.items():
+    for key, delta in deltas.items():
         if key not in ranch.timelines or ranch.get_current_move(key) == before.get_current_move(key):
             continue
         other_moves = [move for move in before.list_pending_moves(key) if move not in delta.added]
         apply_policy(ranch, key, other_moves, undo.scheduled_moves or ("keep" if is_release else None))
-    if undo.scheduled_moves == "cancel" and any(
-        ranch.reassigning_authors.get(move.name, move.author) != ranch.author
-        and move.sequence > change.sequence
-        for old_moves, moves in pair_plans(before, ranch)
-        for move in set(old_moves).difference(moves or ())
-    ):
+
+
+def protect_later_moves(before: RanchModel, ranch: RanchModel, undo: operations.Operation) -> None:
+    """Refuse an undo that has not been reviewed, if it drops a later move of another author."""
+    if isinstance(undo, operations.UndoEdit):
+        change = before.changes[undo.edit_name.partition(".")[0]]
+    elif isinstance(undo, operations.UndoChange):
+        change = before.changes[undo.change_label]
+    else:
+        return
+    authors = [
+        move.author
+        for key in before.herd_keys.values()
+        for move in set(before.list_live_moves(key)).difference(ranch.timelines[key])
+        if move.destination_s is not None and move.sequence > change.sequence
+    ]
+    if isinstance(undo, operations.UndoEdit) and undo.scheduled_moves == "cancel":
+        authors += [
+            before.reassigning_authors.get(move.name, move.author)
+            for old_moves, moves in pair_plans(before, ranch)
+            for move in set(old_moves).difference(moves or ())
+            if move.sequence > change.sequence
+        ]
+    if any(author != ranch.author for author in authors):
         raise RefusalError("plan_changed")
 
 
@@ -72,23 +91,27 @@ def _get_change(ranch: RanchModel, label: str) -> Change:
     return ranch.changes[label]
 
 
-def _revert_change(ranch: RanchModel, change: Change) -> None:
-    keys = [key for key in ranch.herd_keys.values() if _revert_delta(ranch, key, change)]
+def _revert_change(ranch: RanchModel, change: Change) -> dict[str, Delta]:
+    """Return the deltas of `change`, including the dropped moves that are no longer suspended."""
+    former_changes = dict(ranch.changes)
+    deltas = restore_suspended_moves(ranch, change).deltas
+    keys = [key for key in ranch.herd_keys.values() if revert_delta(ranch, key, deltas.get(key))]
     keys += [
         collar.timeline_key
         for collar in ranch.collars.values()
         if (change.is_individual or collar.herd_key in keys)
-        and _revert_delta(ranch, collar.timeline_key, change)
+        and revert_delta(ranch, collar.timeline_key, deltas.get(collar.timeline_key))
     ]
-    if not keys:
+    if not keys and ranch.changes == former_changes:
         raise RefusalError("superseded")
+    return deltas
 
 
-def _revert_delta(ranch: RanchModel, key: str, change: Change) -> bool:
-    """Revert `change` in one timeline, unless it is superseded there. Return whether it was reverted."""
-    if key not in change.deltas:
+def revert_delta(ranch: RanchModel, key: str, delta: Delta | None) -> bool:
+    """Revert `delta` in one timeline, unless it is superseded there. Return whether it was reverted."""
+    if delta is None:
         return False
-    added, dropped = change.deltas[key]
+    added, dropped = delta
     moves = ranch.timelines[key]
     live_moves = ranch.list_live_moves(key)
     if added and set(added).isdisjoint(live_moves):

@@ -92,7 +92,7 @@ async def postpone_plan(
         for move in plan.moves
         if move.activate_at
     ]
-    request = PlanRequest(moves=moves, version=plan.version)
+    request = _build_request(plan, moves)
     await run_change(
         session, lambda operations: operations.put_plan(herd, request), Review(dry_run, yes, digest)
     )
@@ -108,7 +108,6 @@ async def stop_plan(
     digest: DigestOption = None,
 ) -> None:
     """Cancel all pending moves. The herd keeps the fence that is due."""
-    await _fetch_changeable_plan(session, herd)
     request = PlanRequest(moves=[])
     await run_change(session, lambda ranch: ranch.put_plan(herd, request), Review(dry_run, yes, digest))
 
@@ -124,7 +123,7 @@ async def update_plan(
 ) -> None:
     """Give the pending moves into redrawn paddocks the outlines that those have now."""
     plan = await _fetch_changeable_plan(session, herd)
-    request = PlanRequest(moves=[_follow_paddock(move) for move in plan.moves], version=plan.version)
+    request = _build_request(plan, [_follow_paddock(move) for move in plan.moves])
     await run_change(session, lambda ranch: ranch.put_plan(herd, request), Review(dry_run, yes, digest))
 
 
@@ -133,9 +132,13 @@ async def _fetch_changeable_plan(session: Session, herd_id: str) -> Plan:
     if not plan.moves and any(move.activate_at for move in plan.suspended_moves):
         raise CommandError(
             f"the emergency release has suspended the moves of herd {herd_id!r}, and they are unchanged. "
-            "Undo the release and then change them, or give the herd a fence, which drops them."
+            "Undo the release and then change them, or replace them with `cuesta plan set` or `stop`."
         )
     return plan
+
+
+def _build_request(plan: Plan, moves: list[PlanMove]) -> PlanRequest:
+    return PlanRequest(moves=moves, version=plan.version, suspended_moves=plan.suspended_moves)
 
 
 def _follow_paddock(move: Edit) -> PlanMove:
@@ -212,7 +215,7 @@ async def _add_moves(
         PlanMove.model_validate({**fence, "activate_at" if time.tzinfo else "activate_at_local": time})
         for fence, time in zip(fences, times, strict=True)
     ]
-    request = PlanRequest(moves=moves, version=plan.version)
+    request = _build_request(plan, moves)
     await run_change(session, lambda operations: operations.put_plan(herd, request), review)
 
 

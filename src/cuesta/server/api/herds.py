@@ -122,7 +122,8 @@ async def put_plan(operation: Operation, herd_id: ResourceId, request: PlanReque
     async def save_and_read(ranch: LockedRanch, submission: Submission, drafts: list[EditDraft]) -> Outcome:
         """After the commit, the plan can already be another request's. A dry run has no commit."""
         version = request.version if request.expected_version is None else request.expected_version
-        outcome = await editing.save_plan(ranch, submission, herd_id, drafts, version)
+        times = {move.activate_at.timestamp() for move in request.suspended_moves if move.activate_at}
+        outcome = await editing.save_plan(ranch, submission, herd_id, drafts, version, times)
         records[:] = await fetch_herd_records(ranch, [herd_id])
         return outcome
 

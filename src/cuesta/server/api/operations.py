@@ -94,7 +94,7 @@ async def _create_operation(
     response: Response,
     dry_run: DryRun = False,
     expected_changes: Annotated[
-        str | None, Query(max_length=512, description="Save only if the change set has this `digest`.")
+        str | None, Query(max_length=4096, description="Save only if the change set has this `digest`.")
     ] = None,
 ) -> PlanOperation:
     if dry_run:

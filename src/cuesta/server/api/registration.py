@@ -132,7 +132,8 @@ async def transfer_collar(
             options,
         )
         collar = await _fetch_changed_collar(ranches[request.ranch_id], arrival)
-    return TransferredCollar(**dict(collar), former_changes=convert_change(departure.change))
+    fields = dict(collar) | {"warnings": collar.warnings + describe_result(departure.change)["warnings"]}
+    return TransferredCollar(**fields, former_changes=convert_change(departure.change))
 
 
 async def _fetch_changed_collar(ranch: RanchSnapshot, outcome: Outcome) -> ChangedCollar:

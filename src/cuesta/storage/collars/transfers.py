@@ -37,7 +37,7 @@ async def transfer_collar(
         before = await load_collar_plans(new_ranch, [], [herd_id])
         after = regrouping.add_collars(before, {dev_eui: highest_version})
         after = regrouping.join_herds(after, {dev_eui: herd_id}, options)
-    await check_fence_removal(ranch, former, new_ranch, after, options)
+    check_fence_removal(former, after, options)
     await remove_collar_from_patches(ranch, dev_eui)
     remaining = regrouping.remove_collar(former, dev_eui)
     details = ChangeSummary(dev_eui=dev_eui)

@@ -9,9 +9,9 @@ from asyncpg import Record
 from msgspec import Struct
 
 from cuesta.domain.change_sets import ChangeKind, ChangeSet
-from cuesta.domain.patches import Patch
 from cuesta.domain.regrouping import regroup_patch
 from cuesta.domain.state import PlanState
+from cuesta.domain.timelines import Patch
 from cuesta.risk.warnings import RiskWarning
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import ConflictError, NotFoundError
@@ -151,7 +151,13 @@ async def regroup_collars_in_patches(ranch: LockedRanch, former: PlanState, dev_
         patch = _decode_patch(text)
         if (regrouped := regroup_patch(patch, former, dev_euis)) != patch:
             updates.append((change_id, regrouped))
-    await ranch.connection.executemany("UPDATE changes SET patch = $2 WHERE change_id = $1", updates)
+    await update_patches(ranch, updates)
+
+
+async def update_patches(ranch: LockedRanch, patches: Collection[tuple[str, Patch]]) -> None:
+    """Each of `patches` is a change id and its new patch."""
+    if patches:
+        await ranch.connection.executemany("UPDATE changes SET patch = $2 WHERE change_id = $1", patches)
 
 
 async def fetch_last_changes(ranch: RanchSnapshot, herd_keys: Collection[str]) -> dict[str, ChangeHeader]:

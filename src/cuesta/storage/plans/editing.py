@@ -4,6 +4,7 @@ from collections.abc import Sequence, Set
 from dataclasses import dataclass
 
 from cuesta.domain import editing
+from cuesta.domain.amending import drop_suspended_plan
 from cuesta.domain.editing import ScheduledMovePolicy
 from cuesta.domain.state import EditDraft, Herd, PlanState
 from cuesta.domain.timelines import list_pending_moves
@@ -61,12 +62,14 @@ async def save_plan(
     herd_id: str,
     drafts: Sequence[EditDraft],
     expected_version: int | None = None,
+    suspended_times: Set[float] = frozenset(),
 ) -> Outcome:
+    """Of the moves that a release has suspended, the plan keeps those at `suspended_times`."""
     before = await load_plans(ranch, [herd_id])
     herd = before.get_herd(herd_id)
     await check_herd_version(ranch, herd, expected_version)
     edits = await fetch_edits(ranch, [move.edit_id for move in list_pending_moves(herd.moves, before.now)])
-    after = editing.replace_plan(before, herd, drafts, edits)
+    after = drop_suspended_plan(editing.replace_plan(before, herd, drafts, edits), herd.key, suspended_times)
     return await save_change(ranch, submission, "plan", before, after)
 
 

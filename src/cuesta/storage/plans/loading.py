@@ -2,12 +2,15 @@
 
 import uuid
 from collections.abc import Collection
+from dataclasses import replace
 
 import msgspec
 
+from cuesta.domain.reverting import list_release_ids
 from cuesta.domain.schedules import Schedule
 from cuesta.domain.state import Cohort, Herd, PlanState
 from cuesta.domain.timelines import Timeline
+from cuesta.storage.plans.change_records import fetch_patches
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
 decode_timeline = msgspec.json.Decoder(Timeline).decode
@@ -51,7 +54,8 @@ async def load_plans(
         for cohort_id, herd_key, dev_euis, moves, *schedule in cohort_rows
     ]
     last_version = herd_rows[0]["last_version"]
-    return PlanState(str(uuid.uuid4()), ranch.plan_time, last_version, herds, cohorts).drop_past_moves()
+    state = PlanState(str(uuid.uuid4()), ranch.plan_time, last_version, herds, cohorts).drop_past_moves()
+    return replace(state, release_patches=await fetch_patches(ranch, list_release_ids(state)))
 
 
 async def load_collar_plans(

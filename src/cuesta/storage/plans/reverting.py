@@ -2,13 +2,15 @@
 
 from collections.abc import Collection, Set
 
-from cuesta.domain import reverting
+from cuesta.domain import amending, reverting
 from cuesta.domain.change_sets import compare_states
 from cuesta.domain.editing import ScheduledMovePolicy
-from cuesta.domain.patches import Patch, build_edit_patch
+from cuesta.domain.patches import build_edit_patch
 from cuesta.domain.state import NO_HERD, EditDraft, PlanState
+from cuesta.domain.timelines import Patch, list_live_moves
+from cuesta.risk.warnings import Finding, MoveReference, Risk
 from cuesta.storage.collars.ear_tags import resolve_collars
-from cuesta.storage.edits.edit_records import Edit, fetch_edit, fetch_edits
+from cuesta.storage.edits.edit_records import Edit, fetch_edit
 from cuesta.storage.errors import ConflictError, InvalidInputError
 from cuesta.storage.plans.change_records import (
     ChangeSummary,
@@ -25,20 +27,30 @@ from cuesta.storage.plans.saving import save_change
 from cuesta.storage.plans.submissions import Outcome, Submission
 from cuesta.storage.ranches.transactions import LockedRanch
 
+# If release 0.1.0 or data retention has left no record of the undone change, every edit counts as later.
+_SELECT_LATER_EDITS = """
+    SELECT edit_id, e.author, paddock_name, coalesce(herd_keys, ARRAY[herd_key])
+    FROM edits e LEFT JOIN changes USING (change_id)
+    WHERE edit_id = ANY ($1) AND e.author <> $2 AND NOT EXISTS (
+        SELECT FROM changes u WHERE u.change_id = $3 AND (u.revision < changes.revision) IS NOT TRUE
+    )
+"""
+
 
 async def cancel_edit(
     ranch: LockedRanch, submission: Submission, edit_id: str, expected_version: int | None = None
 ) -> Outcome:
     edit, before = await _load_edit(ranch, edit_id, expected_version)
     draft = EditDraft(kind="cancellation", urgent=edit.urgent, reverted_edit_id=edit_id)
-    after = await restate_due_fences(ranch, before, reverting.cancel_move(before, edit_id), draft)
+    after = reverting.cancel_move(amending.cancel_suspended_move(before, edit_id), edit_id)
+    after = await restate_due_fences(ranch, before, after, draft)
     return await save_change(ranch, submission, "cancellation", before, after)
 
 
 async def rejoin_herds(ranch: LockedRanch, submission: Submission, names: list[str]) -> Outcome:
     dev_euis = await resolve_collars(ranch, names)
     before = await load_collar_plans(ranch, dev_euis)
-    after = reverting.rejoin_herds(before, dev_euis)
+    after = reverting.rejoin_herds(amending.drop_suspended_pens(before, dev_euis), dev_euis)
     after = await restate_due_fences(ranch, before, after, EditDraft(kind="rejoin"))
     return await save_change(ranch, submission, "rejoin", before, after)
 
@@ -57,14 +69,17 @@ async def undo_edit(
     if edit.kind == "release":
         scheduled_moves = scheduled_moves or "keep"
     herd_keys = {edit.herd_key} if edit.is_copy and edit.herd_key else _select_herds(before, patch, edit.kind)
-    after = reverting.revert_patch(before, patch, herd_keys, scheduled_moves)
-    if scheduled_moves == "cancel" and expected_version is None and submission.expected_digest is None:
-        await _protect_later_moves(ranch, submission.author, edit, before, after)
+    after = amending.revert_change(before, patch, herd_keys, scheduled_moves)
+    lost_moves = _list_lost_transits(before, after)
+    if scheduled_moves == "cancel":
+        lost_moves += [(move.edit_id, move.starts_at) for move in compare_states(before, after).dropped_moves]
+    is_reviewed = expected_version is not None
+    findings = await _protect_later_moves(ranch, submission, edit.change_id, lost_moves, is_reviewed)
     is_pending = (edit.activate_at or 0) > before.now
     draft = EditDraft(
         kind="cancellation" if is_pending else "undo", urgent=edit.urgent, reverted_edit_id=edit_id
     )
-    return await _save_undo(ranch, submission, before, after, draft, [change_id])
+    return await _save_undo(ranch, submission, before, after, draft, [change_id], findings)
 
 
 async def undo_change(
@@ -75,10 +90,10 @@ async def undo_change(
     if (patch := (await fetch_patches(ranch, [change_id])).get(change_id)) is None:
         raise ConflictError(f"a change of kind {change.header.kind} cannot be undone", "not_undoable")
     before = await load_plans(ranch, herd_ids)
-    after = reverting.revert_patch(before, patch, _select_herds(before, patch, change.header.kind), "keep")
-    return await _save_undo(
-        ranch, submission, before, after, EditDraft(kind="undo", urgent=change.summary.is_urgent), [change_id]
-    )
+    after = amending.revert_change(before, patch, _select_herds(before, patch, change.header.kind), "keep")
+    findings = await _protect_later_moves(ranch, submission, change_id, _list_lost_transits(before, after))
+    draft = EditDraft(kind="undo", urgent=change.summary.is_urgent)
+    return await _save_undo(ranch, submission, before, after, draft, [change_id], findings)
 
 
 async def undo_herd_change(ranch: LockedRanch, submission: Submission, herd_id: str) -> Outcome:
@@ -86,16 +101,16 @@ async def undo_herd_change(ranch: LockedRanch, submission: Submission, herd_id: 
     plans = await load_plans(ranch, [herd_id])
     for change_id in await list_changes_to_undo(ranch, plans.get_herd(herd_id).key):
         patch = (await fetch_patches(ranch, [change_id]))[change_id]
-        if reverting.is_revertible(plans, patch):
+        if amending.is_revertible(plans, patch):
             return await undo_change(ranch, submission, change_id, [herd_id])
     raise ConflictError(f"herd {herd_id!r} has no change to undo", "nothing_to_undo")
 
 
 async def undo_release(ranch: LockedRanch, submission: Submission) -> Outcome:
     before = await load_plans(ranch)
-    if not (change_ids := reverting.list_release_ids(before)):
+    if not reverting.find_release_id(before):
         raise ConflictError("no herd of the ranch is released", "not_released")
-    after = reverting.revert_releases(before, await fetch_patches(ranch, change_ids))
+    after = reverting.revert_releases(before)
     reverted_ids = {
         move.release_id
         for key, herd in before.herds.items()
@@ -125,15 +140,38 @@ def _select_herds(state: PlanState, patch: Patch, kind: str) -> Set[str]:
     return state.herds.keys() if kind == "release" else patch.herds.keys()
 
 
+def _list_lost_transits(before: PlanState, after: PlanState) -> list[tuple[str, float]]:
+    """Return the edit id and the start time of each due or pending transit fence that `after` lacks."""
+    return [
+        (move.original_edit_id or move.edit_id, move.starts_at)
+        for key, herd in before.herds.items()
+        for move in list_live_moves(herd.moves, before.now)
+        if move.transit and move not in after.herds[key].moves
+    ]
+
+
 async def _protect_later_moves(
-    ranch: LockedRanch, author: str, undone: Edit, before: PlanState, after: PlanState
-) -> None:
-    change_set = compare_states(before, after)
-    dropped = await fetch_edits(ranch, [move.edit_id for move in change_set.dropped_moves])
-    for edit in dropped.values():
-        if edit.author != author and edit.version > undone.version and edit.change_id != undone.change_id:
-            message = f"the undo would cancel move {edit.edit_id} of {edit.author}; review it with a dry run"
-            raise await build_conflict(ranch, change_set.herd_keys, "plan_changed", message)
+    ranch: LockedRanch,
+    submission: Submission,
+    change_id: str | None,
+    lost_moves: Collection[tuple[str, float]],
+    is_reviewed: bool = False,
+) -> list[Finding]:
+    """Warn of the `lost_moves` that another author saved after `change_id`. Without a review, refuse."""
+    if not lost_moves:
+        return []
+    edit_ids = [edit_id for edit_id, _ in lost_moves]
+    rows = await ranch.connection.fetch(_SELECT_LATER_EDITS, edit_ids, submission.author, change_id)
+    if rows and not (is_reviewed or submission.is_dry_run or submission.expected_digest):
+        edit_id, author, _, herd_keys = rows[0]
+        message = f"the undo would cancel move {edit_id} of {author}; review it with a dry run"
+        raise await build_conflict(ranch, herd_keys, "plan_changed", message)
+    paddock_names = {row["edit_id"]: row["paddock_name"] for row in rows}
+    return [
+        Finding(Risk("drops_moves", "caution"), None, MoveReference(0, starts_at, paddock_names[edit_id]))
+        for edit_id, starts_at in lost_moves
+        if edit_id in paddock_names
+    ]
 
 
 async def _save_undo(
@@ -143,7 +181,8 @@ async def _save_undo(
     after: PlanState,
     draft: EditDraft,
     reverted_ids: Collection[str],
+    findings: Collection[Finding] = (),
 ) -> Outcome:
     details = ChangeSummary(reverted_changes=await fetch_change_headers(ranch, reverted_ids))
     after = await restate_due_fences(ranch, before, after, draft)
-    return await save_change(ranch, submission, "undo", before, after, details)
+    return await save_change(ranch, submission, "undo", before, after, details, findings)

@@ -1,8 +1,8 @@
-"""Saves only what was reviewed: `expected_changes` is a digest of the changes and of each kind of risk."""
+"""Saves only what was reviewed: `expected_changes` is a digest of the changes and of each risk."""
 
 import hashlib
-from collections import defaultdict
 from collections.abc import Sequence
+from itertools import groupby
 
 import msgspec
 
@@ -13,6 +13,7 @@ from cuesta.storage.plans.change_records import build_conflict
 from cuesta.storage.ranches.transactions import LockedRanch
 
 RISK_SEPARATOR = "."
+_MAX_RISK_DIGEST_COUNT = 400  # A digest is sent in a URL, and each of these adds 9 characters.
 
 
 async def check_reviewed_changes(
@@ -33,15 +34,22 @@ def add_reviewed_risks(
 
 
 def compute_risk_digests(warnings: Sequence[RiskWarning]) -> str:
-    """Return a digest for each kind of warning. It omits the counts and positions that reports change."""
-    subjects = defaultdict(set)
-    for warning in warnings:
-        if warning.severity != "note":
-            for hazard_name in warning.parameters.get("names", [""]):
-                subjects[warning.code, warning.severity].add((warning.herd_id or "", hazard_name))
+    """Return a digest for each kind of warning, herd and hazard, or for each kind if those are too many.
+
+    They omit the counts and positions that reports change.
+    """
+    risks = sorted(
+        {
+            (warning.code, warning.severity, warning.herd_id or "", hazard_name)
+            for warning in warnings
+            for hazard_name in warning.parameters.get("names", [""])
+            if warning.severity != "note"
+        }
+    )
+    field_count = None if len(risks) <= _MAX_RISK_DIGEST_COUNT else 2
     return "".join(
-        RISK_SEPARATOR + hashlib.sha256(msgspec.json.encode([kind, sorted(each)])).hexdigest()[:8]
-        for kind, each in sorted(subjects.items())
+        RISK_SEPARATOR + hashlib.sha256(msgspec.json.encode(list(group))).hexdigest()[:8]
+        for _, group in groupby(risks, key=lambda risk: risk[:field_count])
     )
 
 

@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 from cuesta.domain.change_sets import ChangeKind
 from cuesta.domain.holdings import HoldingGroup, Holdings
-from cuesta.domain.reverting import list_release_ids
 from cuesta.domain.state import PlanState
 from cuesta.domain.suspensions import list_forfeited_moves, list_suspended_moves
 from cuesta.domain.timelines import Move, list_live_moves
@@ -17,7 +16,6 @@ from cuesta.risk.releases import assess_suspended_moves
 from cuesta.risk.warnings import Finding, MoveReference
 from cuesta.storage.connection.threads import compute_in_transaction
 from cuesta.storage.edits.edit_records import Edit
-from cuesta.storage.plans.change_records import fetch_patches
 from cuesta.storage.plans.contents import convert_edit, fetch_contents
 from cuesta.storage.plans.holdings import fetch_herd_collars, fetch_holdings
 from cuesta.storage.plans.loading import load_plans
@@ -90,16 +88,16 @@ async def load_assessment_inputs(
     for group in holdings.groups:
         members[group.cohort_id].append(group.dev_euis)
     cohorts = [replace(each, dev_euis=frozenset().union(*members[each.cohort_id])) for each in plans.cohorts]
-    return replace(plans, cohorts=cohorts), await _load_circumstances(ranch, [plans], (), holdings)
+    plans = replace(plans, cohorts=cohorts)
+    return plans, await _load_circumstances(ranch, [plans], (), holdings)
 
 
 async def _load_circumstances(
     ranch: RanchSnapshot, states: Sequence[PlanState], new_edits: Iterable[Edit], holdings: Holdings
 ) -> Circumstances:
     """The first of `states` is the stored one."""
-    patches = await fetch_patches(ranch, list_release_ids(states[0]))
-    suspended_moves = list_suspended_moves(states[0], patches)
-    forfeited_moves = list(list_forfeited_moves(states[0], states[-1], patches))
+    suspended_moves = list_suspended_moves(states[0])
+    forfeited_moves = list_forfeited_moves(states[0], states[-1])
     contents = {edit.edit_id: convert_edit(edit) for edit in new_edits}
     edit_ids = {move.edit_id for plans in states for move in _list_moves(plans)}
     edit_ids.update(move.edit_id for moves in suspended_moves.values() for move in moves)

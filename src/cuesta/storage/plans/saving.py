@@ -14,7 +14,7 @@ from cuesta.domain.patches import compute_patch
 from cuesta.domain.reverting import HistoryUnavailableError
 from cuesta.domain.state import PlanState
 from cuesta.protocol.fence import Fence
-from cuesta.risk.warnings import build_warnings
+from cuesta.risk.warnings import Finding, build_warnings
 from cuesta.storage.connection.database import set_plan_reuse
 from cuesta.storage.edits.edit_records import Edit, copy_edits, fetch_edits, insert_edits
 from cuesta.storage.plans.activation import start_rollouts
@@ -25,6 +25,7 @@ from cuesta.storage.plans.change_records import (
     ChangeSummary,
     EditSummary,
     insert_change,
+    update_patches,
 )
 from cuesta.storage.plans.edit_warnings import attach_warnings, list_draft_findings, list_loss_findings
 from cuesta.storage.plans.handovers import fetch_affected_holdings, prepare_issue
@@ -52,6 +53,7 @@ async def save_change(
     before: PlanState,
     after: PlanState,
     details: ChangeSummary | None = None,
+    known_findings: Collection[Finding] = (),
 ) -> Outcome:
     """Save `after`, which an operation derived from `before`. `details` has what only the caller knows."""
     collar_count = max(sum(len(each.dev_euis) for each in state.cohorts) for state in (before, after))
@@ -77,6 +79,7 @@ async def save_change(
         *await assess_operation(ranch, kind, before, after, edits, holdings),
         *list_draft_findings(edits),
         *restore_findings,
+        *known_findings,
     ]
     findings += await update_retired_collars(ranch, kind, before, after, edits)
     if kind in ("edit", "transit"):
@@ -99,6 +102,8 @@ async def save_change(
     outcome = Outcome(ChangeRecord(header, ranch.revision, summary), edits)
     patch = compute_patch(before, after) if kind in get_args(UndoableKind) else None
     await insert_change(ranch, outcome.change, patch)
+    amended = [each for each in after.release_patches.items() if each[1] != before.release_patches[each[0]]]
+    await update_patches(ranch, amended)
     await record_announcements(ranch, after.change_id, findings)
     await record_outcome(ranch, submission, outcome)
     await set_plan_reuse(ranch.connection, False)

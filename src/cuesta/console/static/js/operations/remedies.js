@@ -33,7 +33,8 @@ function buildUpdate(plan, { parameters: { paddock_id: paddockId } }) {
     );
     return { id, activate_at, urgent, handover, paddock_id: isOutdated ? paddockId : undefined };
   });
-  return { method: "PUT", path: ["herds", plan.herd_id, "plan"], body: { version: plan.version, moves } };
+  const body = { version: plan.version, moves, suspended_moves: plan.suspended_moves };
+  return { method: "PUT", path: ["herds", plan.herd_id, "plan"], body };
 }
 
 /** The corridor leads to the first of the warning's moves. */

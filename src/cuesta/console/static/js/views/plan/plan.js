@@ -46,12 +46,12 @@ export function createPlanView(context, herdId) {
   map.fitHerd(herd);
 
   async function buildRequest(change) {
-    const { version, moves } = await api.get(path);
+    const { version, moves, suspended_moves } = await api.get(path);
     const reviewed = draft.clone();
     reviewed.mergeSavedMoves(moves);
     change?.(reviewed);
     // The review asks for consent to a distant fence.
-    const body = { version, moves: reviewed.serializeMoves(), confirm_far_fence: true };
+    const body = { version, moves: reviewed.serializeMoves(), suspended_moves, confirm_far_fence: true };
     return { method: "PUT", path, body };
   }
 

@@ -1,0 +1,55 @@
+"""Plans, cancellations and rejoins also apply to the moves that an emergency release has suspended."""
+
+import pytest
+
+from tests.support.api import HERD_ID
+from tests.support.plans import list_names
+
+PLAN_PATH = f"/herds/{HERD_ID}/plan"
+
+
+@pytest.mark.parametrize("undo_time", [None, "during the release", "after the release"])
+@pytest.mark.parametrize("operation", ["plan", "cancellation", "rejoin"])
+async def test_dropped_move_resumes_only_if_its_drop_is_undone(farmer, collars, operation, undo_time):
+    edit = await farmer.move("B", day=1)
+    await farmer.move("Pen", collars[:1], scheduled_moves="cancel")
+    for _ in range(2):
+        await farmer.post("/release")
+    *request, dropped_name = {
+        "plan": ("PUT", PLAN_PATH, {"moves": []}, "B"),
+        "cancellation": ("POST", f"/edits/{edit['id']}/cancel", None, "B"),
+        "rejoin": ("POST", "/rejoin", {"dev_euis": collars[:1]}, "Pen"),
+    }[operation]
+    result = await farmer.send(*request)
+    [warning] = [each for each in result["warnings"] if each["code"] == "drops_suspended_moves"]
+    assert list_names(warning["moves"]) == [dropped_name]
+    assert {*list_names((await farmer.get_herd())["suspended_moves"])} == {"B", "Pen"} - {dropped_name}
+    if undo_time == "during the release":
+        await farmer.post(f"/herds/{HERD_ID}/undo")
+    assert (await farmer.get_herd_plan(), await farmer.deliver()) == ([None], [None] * 3)
+    await farmer.post("/release/undo")
+    if undo_time == "after the release":
+        await farmer.post(f"/changes/{result['changes']['id']}/undo")
+    names = {*await farmer.get_herd_plan(), *await farmer.deliver()}
+    assert names == {"A", "B", "Pen"} - {None if undo_time else dropped_name}
+
+
+@pytest.mark.parametrize(("herd_id", "other_id"), [(HERD_ID, "cows"), ("cows", HERD_ID)])
+async def test_plan_drops_no_suspended_move_of_the_other_part_of_a_split(farmer, collars, herd_id, other_id):
+    await farmer.move("B", day=1)
+    await farmer.post("/release")
+    await farmer.post("/herds", {"id": "cows", "dev_euis": collars[2:]})
+    await farmer.send("PUT", f"/herds/{herd_id}/plan", {"moves": []})
+    await farmer.post("/release/undo")
+    assert [await farmer.get_herd_plan(each) for each in (herd_id, other_id)] == [["A"], ["A", "B"]]
+
+
+async def test_plan_keeps_the_suspended_moves_that_it_lists(farmer):
+    await farmer.move("B", day=1)
+    await farmer.move("C", day=2)
+    await farmer.post("/release")
+    plan = await farmer.get(PLAN_PATH)
+    await farmer.send("PUT", PLAN_PATH, plan | {"suspended_moves": plan["suspended_moves"][1:]})
+    await farmer.send("PUT", PLAN_PATH, plan, refusal="stale_version")
+    await farmer.post("/release/undo")
+    assert await farmer.get_herd_plan() == ["A", "C"]
