@@ -18,6 +18,7 @@ NO_LIMIT = "radio.max_downlinks_per_minute=0"
 UNENFORCED = CHIRPSTACK, NO_LIMIT, "network_server.enforce_duty_cycle=false"
 THREE_RANCHES = "fleet.ranch_count=3", "fleet.gateway_count=3", "fleet.ranches_per_cell=3"
 SF12 = "radio.min_spreading_factor=12"
+MAC_COMMANDS = "network_server.mac_command_probability=0.05"
 
 
 def run_rollout(collar_count, *overrides):
@@ -44,7 +45,11 @@ def run_rollout(collar_count, *overrides):
         (45, [SF12, "network_server.other_downlink_probability=0.003"]),
         (45, [SF12, "network_server.deduplicate=false"]),
         (45, [SF12, "collar.rejoins_per_day=4"]),
-        (60, [SF12, "network_server.mac_command_probability=0.05"]),
+        (60, [SF12, MAC_COMMANDS]),
+        (45, [SF12, MAC_COMMANDS, "network_server.mac_command_bytes=15"]),
+        (45, [SF12, MAC_COMMANDS, "network_server.initial_frame_counter=65530"]),
+        (30, [SF12, 'network_server.gateway_roles=["own", "private", "own"]']),
+        (45, [SF12, 'network_server.gateway_roles=["own", "two_antennas"]']),
         (170, ["radio.min_spreading_factor=10", "collar.data_rate_drop_probability=0.1"]),
         (230, ["radio.min_spreading_factor=10", "network_server.mac_command_probability=0.01"]),
     ],

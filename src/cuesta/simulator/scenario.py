@@ -28,7 +28,10 @@ CornerCount = Annotated[int, Meta(ge=3, le=32)]
 Hectares = Annotated[float, Meta(ge=0.1, le=100_000)]
 Longitude = Annotated[float, Meta(ge=-180, le=180)]
 Latitude = Annotated[float, Meta(ge=-90, le=90)]
-GatewayRole = Literal["own", "prefer_other", "receive_only", "packet_broker", "relay"]
+GatewayRole = Literal[
+    "own", "prefer_other", "receive_only", "packet_broker", "relay", "private", "two_antennas"
+]
+_CHIRPSTACK_ROLES = {"private", "two_antennas"}
 FaultAction = Literal["kill", "pause", "partition", "wipe"]
 FaultTarget = Literal[
     "backend", "database_primary", "database_replica", "machine", "network_server", "gateway"
@@ -184,6 +187,7 @@ class NetworkServerSettings(_Table, frozen=True):
     gateway_gps_fraction: Fraction = 1.0
     backhaul_jitter_s: Annotated[float, Meta(ge=0, le=1)] = 0.05
     mac_command_probability: Fraction = 0.0
+    mac_command_bytes: Annotated[int, Meta(ge=1, le=15)] = 5  # The default is the size of LinkADRReq.
     rejected_mac_command_fraction: Fraction = 0.0
     tx_ack_loss_probability: Fraction = 0.0
     tx_failure_probability: Fraction = 0.0
@@ -192,6 +196,8 @@ class NetworkServerSettings(_Table, frozen=True):
     queue_api_rate_limit_probability: Fraction = 0.0
     queue_api_requests_per_minute: Annotated[int, Meta(ge=0)] = 0  # 0 means no limit.
     other_downlink_probability: Fraction = 0.0
+    initial_frame_counter: Annotated[int, Meta(ge=0, lt=2**31)] = 0
+    has_other_tenant: bool = False  # The unregistered devices are that tenant's.
     missing_ns_time_probability: Fraction = 0.0
     queue_api_outage_s: tuple[Seconds, Seconds] = (0.0, 0.0)
 
@@ -201,8 +207,12 @@ class NetworkServerSettings(_Table, frozen=True):
             raise ValueError('webhook_format "protobuf" requires dialect "chirpstack"')
         if self.rx_window and self.dialect != "chirpstack":
             raise ValueError('rx_window requires dialect "chirpstack"')
-        if set(self.gateway_roles) != {"own"} and self.dialect != "tts":
-            raise ValueError('gateway_roles requires dialect "tts"')
+        for role in self.gateway_roles:
+            dialect = "chirpstack" if role in _CHIRPSTACK_ROLES else "tts"
+            if role != "own" and self.dialect != dialect:
+                raise ValueError(f'gateway_roles requires dialect "{dialect}" for "{role}"')
+        if self.has_other_tenant and self.dialect != "chirpstack":
+            raise ValueError('has_other_tenant requires dialect "chirpstack"')
         if self.basics_station and not self.enforce_duty_cycle:
             raise ValueError("basics_station requires enforce_duty_cycle")
 

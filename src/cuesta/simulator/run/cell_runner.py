@@ -20,6 +20,7 @@ from cuesta.simulator.world.messages import (
     AnimalObserved,
     CollarFault,
     FenceEnforced,
+    GatewayStatistics,
     MulticastRequest,
     Output,
     QueueRequest,
@@ -61,6 +62,10 @@ class ConnectedCell:
     def request_multicast(self, request: MulticastRequest) -> QueueResponse:
         self.clock.synchronize()
         return self.cell.request_multicast(request) if isinstance(self.cell, Cell) else QueueResponse(404)
+
+    def list_statistics(self, gateway_eui: str) -> list[GatewayStatistics]:
+        self.clock.synchronize()
+        return self.cell.list_statistics(gateway_eui) if isinstance(self.cell, Cell) else []
 
     def list_gateway_ids(self) -> list[str]:
         """List the ids under which either network server knows the gateways."""

@@ -19,19 +19,21 @@ from starlette.types import Receive, Scope, Send
 
 from cuesta.cluster.network.ports import LOOPBACK_HOST
 from cuesta.simulator.run.http_server import serve_application
-from cuesta.simulator.world.messages import MulticastRequest, QueueRequest, QueueResponse
+from cuesta.simulator.world.messages import GatewayStatistics, MulticastRequest, QueueRequest, QueueResponse
 from cuesta.simulator.world.network_server import chirpstack_format, tts_format
-from cuesta.simulator.world.network_server.chirpstack_frame_log import encode_log_item
+from cuesta.simulator.world.network_server.chirpstack_frame_log import encode_gateway_metrics, encode_log_item
 from cuesta.simulator.world.network_server.tts_multicast_devices import MulticastDeviceRegistry
 
 MulticastHandler = Callable[[MulticastRequest], QueueResponse]
 QueueHandler = Callable[[QueueRequest], QueueResponse]
+StatisticsReader = Callable[[str], list[GatewayStatistics]]  # It takes a gateway's EUI.
 
 _TTS_PATH = re.compile(
     r"/api/v3/as/applications/([^/]+)(?:/webhooks/[^/]+)?/devices/([^/]+)/down(?:/(push|replace))?"
 )
 _TTS_DEVICE_PATH = re.compile(r"/api/v3/(ns/|as/|)applications/([^/]+)/devices(?:/([^/]+))?")
 _GRPC_CODES = {
+    403: grpc.StatusCode.UNAUTHENTICATED,
     404: grpc.StatusCode.NOT_FOUND,
     409: grpc.StatusCode.INTERNAL,  # ChirpStack does not translate a primary key violation.
     429: grpc.StatusCode.RESOURCE_EXHAUSTED,
@@ -49,12 +51,13 @@ def serve_queue_api(
     handle_request: QueueHandler,
     address: tuple[str, int] = (LOOPBACK_HOST, 0),
     handle_multicast: MulticastHandler = _refuse_multicast,
+    list_statistics: StatisticsReader = lambda _: [],
 ) -> AbstractAsyncContextManager[str]:
     """Return a context that serves the API to holders of `key`, and yields its URL."""
     host, port = address
     if dialect == "tts":
         return _TtsServer(key, handle_request, handle_multicast).serve(host, port)
-    return _ChirpStackServer(key, handle_request).serve(host, port)
+    return _ChirpStackServer(key, handle_request, list_statistics).serve(host, port)
 
 
 class _QueueServer(ABC):
@@ -124,6 +127,10 @@ class _TtsServer(_QueueServer):
 
 
 class _ChirpStackServer(_QueueServer):
+    def __init__(self, key: str, handle_request: QueueHandler, list_statistics: StatisticsReader) -> None:
+        super().__init__(key, handle_request)
+        self._list_statistics = list_statistics
+
     @contextlib.asynccontextmanager
     async def serve(self, host: str, port: int) -> AsyncIterator[str]:
         service = api.DeviceServiceServicer()
@@ -133,7 +140,10 @@ class _ChirpStackServer(_QueueServer):
         service.GetActivation = self._get_activation
         internal_service = api.InternalServiceServicer()
         internal_service.StreamDeviceFrames = self._stream_frame_log
+        gateway_service = api.GatewayServiceServicer()
+        gateway_service.GetMetrics = self._get_metrics
         server = grpc.aio.server()
+        api.add_GatewayServiceServicer_to_server(gateway_service, server)
         api.add_InternalServiceServicer_to_server(internal_service, server)
         api.add_DeviceServiceServicer_to_server(service, server)
         port = server.add_insecure_port(f"{host}:{port}")
@@ -162,13 +172,21 @@ class _ChirpStackServer(_QueueServer):
         for frame in (await self._process_request(request, context)).frame_log:
             yield encode_log_item(frame)
 
+    async def _get_metrics(self, message: Any, context: Any) -> Any:
+        await self._check_key(context)
+        reports = self._list_statistics(message.gateway_id)
+        return encode_gateway_metrics(reports, message.start.seconds, message.end.seconds)
+
     async def _flush_queue(self, message: Any, context: Any) -> Empty:
         await self._process_request(QueueRequest(message.dev_eui.upper(), [], replace=True), context)
         return Empty()
 
-    async def _process_request(self, request: QueueRequest, context: Any) -> QueueResponse:
+    async def _check_key(self, context: Any) -> None:
         if not self._is_authorized(dict(context.invocation_metadata()).get("authorization", "").encode()):
             await context.abort(grpc.StatusCode.UNAUTHENTICATED, "invalid API key")
+
+    async def _process_request(self, request: QueueRequest, context: Any) -> QueueResponse:
+        await self._check_key(context)
         response = await self._update_queue(request)
         if response.status in _GRPC_CODES:
             await context.abort(_GRPC_CODES[response.status], HTTPStatus(response.status).phrase)

@@ -32,7 +32,7 @@ from cuesta.simulator.world.cell import Cell, RadioCell
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.layout import CellLayout
-from cuesta.simulator.world.messages import MulticastRequest, QueueRequest, QueueResponse
+from cuesta.simulator.world.messages import GatewayStatistics, MulticastRequest, QueueRequest, QueueResponse
 from cuesta.simulator.world.results import CellResult
 
 
@@ -82,6 +82,7 @@ class Worker:
             self._plan.queue_api_key,
             self._update_queue,
             handle_multicast=self._request_multicast,
+            list_statistics=self._list_statistics,
         )
         return await self._resources.enter_async_context(server)
 
@@ -211,6 +212,10 @@ class Worker:
         if self._replayer and request.items:
             self._replayer.record_enqueue(runner.ranch_ids[request.dev_eui], request.dev_eui)
         return runner.update_queue(request)
+
+    def _list_statistics(self, gateway_eui: str) -> list[GatewayStatistics]:
+        runner = self._runners_by_gateway_id.get(gateway_eui)
+        return runner.list_statistics(gateway_eui) if runner else []
 
     def _request_multicast(self, request: MulticastRequest) -> QueueResponse:
         for gateway_id in request.gateway_ids:

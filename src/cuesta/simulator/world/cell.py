@@ -10,6 +10,7 @@ from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.layout import CellLayout
 from cuesta.simulator.world.messages import (
+    GatewayStatistics,
     MulticastRequest,
     Output,
     QueueItem,
@@ -89,6 +90,9 @@ class Cell(RadioCell):
 
     def update_queue(self, request: QueueRequest) -> QueueResponse:
         return self._server.queue_service.handle_request(request)
+
+    def list_statistics(self, gateway_eui: str) -> list[GatewayStatistics]:
+        return self._server.list_statistics(gateway_eui) if isinstance(self._server, ChirpStackServer) else []
 
     def request_multicast(self, request: MulticastRequest) -> QueueResponse:
         return self._multicast.handle_request(request)

@@ -138,10 +138,16 @@ class LoggedFrame(Struct, frozen=True, gc=False):
     payload: bytes = b""
 
 
+class GatewayStatistics(Struct, frozen=True, gc=False):
+    timestamp: float  # The server received them at this time of its clock.
+    uplink_count: int
+    downlink_channels: tuple[Channel, ...] = ()
+
+
 class QueueResponse(Struct, frozen=True, gc=False):
     """The outcome of a QueueRequest or a MulticastRequest, which the caller receives after `delay_s`."""
 
-    status: Literal[200, 400, 404, 409, 429, 503]  # Status 409 means that an item with that id is queued.
+    status: Literal[200, 400, 403, 404, 409, 429, 503]  # 409 means that an item with that id is queued.
     delay_s: float = 0.0
     item_id: str = ""  # This is the id of the last item.
     queue: tuple[QueueItem, ...] = ()  # This is the queue as it was before the request.

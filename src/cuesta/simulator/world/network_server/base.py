@@ -19,7 +19,6 @@ from cuesta.simulator.world.messages import (
     Webhook,
 )
 from cuesta.simulator.world.network_server.frames import (
-    MAC_REQUEST_BYTES,
     DataFrame,
     JoinAccept,
     JoinRequest,
@@ -63,7 +62,9 @@ class NetworkServer(ABC):
         self._encoder = encoder
         self._stream = context.create_stream("network_server")
         self._sessions = {
-            device.dev_eui: Session(device.dev_eui, ranch.ranch_id)
+            device.dev_eui: Session(
+                device.dev_eui, ranch.ranch_id, downlink_counter=self._settings.initial_frame_counter
+            )
             for ranch in context.layout.ranches
             for device in ranch.list_devices()
         }
@@ -73,7 +74,12 @@ class NetworkServer(ABC):
         self.webhook_sender = WebhookSender(context)
         self.radio = RadioNetwork(
             context,
-            lambda _: SimulatedMac(rx1_delay_s, rx2_spreading_factor, context.scenario.collar.adr_bit),
+            lambda _: SimulatedMac(
+                rx1_delay_s,
+                rx2_spreading_factor,
+                context.scenario.collar.adr_bit,
+                self._settings.initial_frame_counter,
+            ),
             self._receive_uplink,
         )
 
@@ -130,11 +136,11 @@ class NetworkServer(ABC):
                 self._open_receive_windows(session, uplink)
             return
         if session.rejects_mac_command or session.repetitions.needs_request:
-            session.mac_command_bytes = MAC_REQUEST_BYTES
+            session.mac_command_bytes = self._settings.mac_command_bytes
         elif frame.mac_command_bytes:
             session.mac_command_bytes = 0
         elif draw_event(self._stream, self._settings.mac_command_probability):
-            session.mac_command_bytes = MAC_REQUEST_BYTES
+            session.mac_command_bytes = self._settings.mac_command_bytes
             session.rejects_mac_command = draw_event(
                 self._stream, self._settings.rejected_mac_command_fraction
             )

@@ -5,14 +5,18 @@ selects one gateway, which tries RX1 and then RX2. An item leaves the queue, and
 only on a positive transmit acknowledgement.
 """
 
+from collections import Counter, defaultdict
+from statistics import fmean
 from typing import Any
 
+from cuesta.lorawan.airtime import DataRate
 from cuesta.lorawan.regions import Channel
 from cuesta.lorawan.sensitivity import REQUIRED_SNR_DB
+from cuesta.simulator.world.air import GatewayReception
 from cuesta.simulator.world.context import CellContext
-from cuesta.simulator.world.end_device import Window
+from cuesta.simulator.world.end_device import Transmission, Window
 from cuesta.simulator.world.gateway import Gateway
-from cuesta.simulator.world.messages import LoggedFrame, LoggedFrameType, QueueItem
+from cuesta.simulator.world.messages import GatewayStatistics, LoggedFrame, LoggedFrameType, QueueItem
 from cuesta.simulator.world.network_server.base import NetworkServer
 from cuesta.simulator.world.network_server.chirpstack_format import ChirpStackEncoder
 from cuesta.simulator.world.network_server.frames import DataFrame, JoinAccept
@@ -22,6 +26,8 @@ from cuesta.simulator.world.randomness import draw_event
 DOWNLINK_DATA_DELAY_S = 0.1
 _FRAME_LOG_LENGTH = 10  # This is the default of `per_device_frame_log_max_history`.
 PREFERRED_GATEWAY_MARGIN_DB = 10.0
+_SECOND_ANTENNA_LOSS_DB = 12
+_STATISTICS_INTERVAL_S = 30
 
 
 class ChirpStackServer(NetworkServer):
@@ -34,10 +40,43 @@ class ChirpStackServer(NetworkServer):
     def __init__(self, context: CellContext) -> None:
         super().__init__(context, ChirpStackEncoder(context))
         self._get_server_time = context.get_server_time
+        self._uplink_counts: defaultdict[Gateway, Counter[float]] = defaultdict(Counter)  # By report time.
+
+    def list_statistics(self, gateway_eui: str) -> list[GatewayStatistics]:
+        """Return what the gateway has reported. It counts group frames too."""
+        reports: list[GatewayStatistics] = []
+        for gateway, uplink_counts in self._uplink_counts.items():
+            if gateway.layout.eui.lower() == gateway_eui:
+                reports += (GatewayStatistics(*each) for each in uplink_counts.items())
+                for frame in gateway.result.frames:
+                    channel = Channel(
+                        frame.frequency_hz, DataRate(frame.spreading_factor, frame.bandwidth_hz)
+                    )
+                    reports.append(
+                        GatewayStatistics(self._get_report_timestamp(frame.start_s), 0, (channel,))
+                    )
+        timestamp = self._get_server_time(self._events.time_s)
+        return [each for each in reports if each.timestamp <= timestamp]
+
+    def _get_report_timestamp(self, time_s: float) -> float:
+        return (self._get_server_time(time_s) // _STATISTICS_INTERVAL_S + 1) * _STATISTICS_INTERVAL_S
+
+    def _receive_uplink(self, transmission: Transmission, receptions: list[GatewayReception]) -> None:
+        for each in receptions:
+            self._uplink_counts[each.gateway][self._get_report_timestamp(self._events.time_s)] += 1
+        second_receptions = [
+            GatewayReception(
+                each.gateway, each.rssi_dbm - _SECOND_ANTENNA_LOSS_DB, each.snr_db - _SECOND_ANTENNA_LOSS_DB
+            )
+            for each in receptions
+            if each.gateway.role == "two_antennas"
+        ]
+        super()._receive_uplink(transmission, receptions + second_receptions)
 
     def _answer_join(self, session: Session, uplink: ReceivedUplink, accept: JoinAccept) -> None:
         self._send_event(session, self._encoder.encode_join(session))
-        gateway = self._select_gateway(uplink)
+        if (gateway := self._select_gateway(uplink)) is None:
+            return
         for window in self._list_windows(uplink):
             if self._attempt_window(uplink, gateway, window, accept):
                 self._log_frame(session, "JoinAccept", window.channel, gateway_eui=gateway.layout.eui)
@@ -64,7 +103,8 @@ class ChirpStackServer(NetworkServer):
         item = self._select_item(session, self._get_payload_limit(windows[0]))
         if item is None and not session.mac_command_bytes:
             return
-        gateway = self._select_gateway(uplink)
+        if (gateway := self._select_gateway(uplink)) is None:
+            return
         for window in windows:
             if item and len(item.payload) + session.mac_command_bytes > self._get_payload_limit(window):
                 item = None  # RX2 then carries a frame without the payload.
@@ -133,10 +173,18 @@ class ChirpStackServer(NetworkServer):
         frame = LoggedFrame(self._get_server_time(self._events.time_s), frame_type, channel, **fields)
         session.frame_log = (*session.frame_log, frame)[-_FRAME_LOG_LENGTH:]
 
-    def _select_gateway(self, uplink: ReceivedUplink) -> Gateway:
-        """Select a random gateway among those with the preferred margin, otherwise the best by SNR."""
+    def _select_gateway(self, uplink: ReceivedUplink) -> Gateway | None:
+        """Draw a gateway whose mean SNR has the preferred margin, or else take the best.
+
+        The draw is weighted by the number of receptions. Another tenant's private gateway is skipped.
+        """
+        gateways = [each.gateway for each in uplink.receptions if each.gateway.role != "private"]
+        snrs_db = {
+            gateway: fmean(each.snr_db for each in uplink.receptions if each.gateway is gateway)
+            for gateway in gateways
+        }
         spreading_factor = uplink.transmission.signal.data_rate.spreading_factor
         min_snr_db = REQUIRED_SNR_DB[spreading_factor] + PREFERRED_GATEWAY_MARGIN_DB
-        if preferred := [reception for reception in uplink.receptions if reception.snr_db >= min_snr_db]:
-            return self._stream.choice(preferred).gateway
-        return max(uplink.receptions, key=lambda reception: reception.snr_db).gateway
+        if preferred := [each for each in gateways if snrs_db[each] >= min_snr_db]:
+            return self._stream.choice(preferred)
+        return max(gateways, key=snrs_db.__getitem__, default=None)

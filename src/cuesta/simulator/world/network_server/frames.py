@@ -9,9 +9,7 @@ from cuesta.simulator.world.mac import ApplicationPayload, MacUplink, PayloadBui
 JOIN_REQUEST_BYTES = 23
 JOIN_ACCEPT_BYTES = 33  # The size includes a channel list.
 DEFAULT_RX2_SPREADING_FACTOR = 12  # This applies until a join accept sets another spreading factor.
-# The simulated MAC command is LinkADRReq, and its answer is LinkADRAns.
-MAC_REQUEST_BYTES = 5
-MAC_ANSWER_BYTES = 2
+MAC_ANSWER_BYTES = 2  # This is the size of LinkADRAns.
 
 
 class JoinRequest(Struct, frozen=True, gc=False):
@@ -45,11 +43,18 @@ class DataFrame(Struct, frozen=True, gc=False):
 class SimulatedMac:
     """A DeviceMac that starts in session 0, as a collar that joined before the run."""
 
-    def __init__(self, rx1_delay_s: float, rx2_spreading_factor: int, has_adr_bit: bool = False) -> None:
+    def __init__(
+        self,
+        rx1_delay_s: float,
+        rx2_spreading_factor: int,
+        has_adr_bit: bool = False,
+        uplink_counter: int = 0,
+    ) -> None:
         self._has_adr_bit = has_adr_bit
         self._rx1_delay_s = rx1_delay_s
         self._rx2_spreading_factor = rx2_spreading_factor
         self._start_session(0)
+        self._uplink_counter = uplink_counter
 
     def _start_session(self, session_number: int | None) -> None:
         self.needs_uplink = False

@@ -89,7 +89,11 @@ class TtsMulticastScheduler(MulticastScheduler):
         if is_too_soon or not self._queue_service.is_online:
             return
         for gateway in map(self._radio.gateways.get, request.gateway_ids):
-            if gateway is None or not gateway.is_online or gateway.role not in ("own", "prefer_other"):
+            if (
+                gateway is None
+                or not gateway.is_online
+                or gateway.role in ("receive_only", "packet_broker", "relay")
+            ):
                 continue
             start_s = self._draw_start_time(gateway, request.transmit_at)
             if start_s is not None and self._transmit_frame(gateway, request, start_s) == "OK":

@@ -30,6 +30,12 @@ class QueueService:
         self._events = context.events
         self._settings = context.scenario.network_server
         self._sessions = sessions
+        self._other_tenant_dev_euis = {
+            device.dev_eui
+            for ranch in context.layout.ranches
+            for device in ranch.unregistered_devices
+            if self._settings.has_other_tenant
+        }
         self._stream = stream
         self._on_enqueue = on_enqueue
         self._theoretical_arrival_times_s: dict[tuple[str, str], float] = {}
@@ -37,6 +43,8 @@ class QueueService:
     def handle_request(self, request: QueueRequest) -> QueueResponse:
         if not self._is_available():
             return QueueResponse(503)
+        if request.dev_eui in self._other_tenant_dev_euis:
+            return QueueResponse(403)
         if request.reads_counter and request.dev_eui in self._sessions:
             device = self._sessions[request.dev_eui]
             return QueueResponse(200, downlink_counter=device.downlink_counter, frame_log=device.frame_log)
