@@ -31,9 +31,6 @@ stamped a request without `Attempt-Time` when it resumed, so the request looked 
 Each write makes one more call from its worker to the node, and one without a key now stores a row too. A client whose clock is
 slow repeats a write once if the ranch was changed within its clock's error.
 
-Only the closed connection protects a release that waits in a paused nginx, and a write without a correct `Attempt-Time` in one whose
-host has no node.
-
 ## What a second tester found
 
 - Without a FIN, an edit from a fast clock or without `Attempt-Time` still passed a paused nginx. Heartbeats now name their host and
@@ -42,9 +39,25 @@ host has no node.
 - Since nginx no longer set `Attempt-Time`, a new release from plain curl was refused for a second after a pause. For a release,
   nginx's stamp counts again.
 
-The last two tests of `tests/server/test_takeover.py` show these.
+## The redesign
+
+A third tester showed that a release still passed a paused nginx to a healthy node, and removed newer fences. Releases were exempt
+from every rule that read a client's clock, and a load balancer's pause was only inferred from the node on its host.
+
+Each node now probes each load balancer, so the cluster's own clocks bound when a request was sent. `determine_arrival` computes that
+bound, and `_reject_stale_attempt` decides in the transaction. A release whose bound is uncertain is refused only if the ranch has
+saved a write since the pause began. A node's own pause interrupts its probes, so it first asks whether a peer saw the load balancer
+run. The host names in heartbeats, the wait of 2.5 s and the code `node_resumed` are gone.
+
+| Rejected option | Objection |
+|---|---|
+| Redirect a doubtful release, to prove that its client still waits | curl and the Python client follow no redirect, so it would be a refusal. |
+| Store the probes in the database | Every failover would look like a pause of all load balancers. |
+| Refuse only writes that were overtaken | An edit and a release in one backlog have no known order, and the manual promises more. |
+
+The cost is four small requests a second from each node to each load balancer. A new release without a correct clock needs one
+repetition if it arrives in the second after a pause in which its ranch was changed: nothing tells it from the stale one.
 
 ## Tests
 
-The last four tests of `tests/api/test_delayed_attempts.py`, and `test_a_write_that_stalled_in_an_api_worker_is_not_saved` in
-`tests/server/test_takeover.py`.
+The last four tests of `tests/api/test_delayed_attempts.py`, and the last five of `tests/server/test_takeover.py`.

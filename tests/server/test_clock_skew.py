@@ -53,6 +53,27 @@ def test_node_that_agrees_with_the_database_stops_if_most_nodes_do_not():
         clock.get_time("ranch")
 
 
+@pytest.mark.parametrize("wrong_clock", ["database", "peer"])
+async def test_one_peer_outvotes_the_database_only_if_it_saw_that_clock_step(monkeypatch, wrong_clock):
+    read_time = time.time
+    database_error_s = 0
+
+    async def read_database_time(database):
+        return read_time() + database_error_s
+
+    monkeypatch.setattr("cuesta.server.runtime.clock.read_database_time", read_database_time)
+    clock, peer = VerifiedClock(SystemClock()), VerifiedClock(SystemClock())
+    await peer.measure_skew(None)
+    with monkeypatch.context() as patch:
+        if wrong_clock == "database":
+            database_error_s = 3600
+        else:
+            patch.setattr(time, "time", lambda: read_time() + 3600)
+        await peer.measure_skew(None)
+        clock.record_peer_report("peer:1", peer.detect_skew(), peer.has_database_clock_stepped())
+    assert bool(clock.find_fault()) == (wrong_clock == "database")
+
+
 def test_system_clock_stands_still_during_a_small_step_back(monkeypatch):
     clock = SystemClock()
     with monkeypatch.context() as patch:

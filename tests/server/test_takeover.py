@@ -1,8 +1,8 @@
 """Three nodes under faults of processes and connections."""
 
 import asyncio
-import socket
 import time
+from contextlib import AsyncExitStack, asynccontextmanager
 
 import pytest
 import pytest_asyncio
@@ -151,24 +151,53 @@ async def test_a_write_that_stalled_in_an_api_worker_is_not_saved(harness, colla
     assert not (await collar.ranch.get_herd("herd")).is_released
 
 
-def forward_write(harness, node, path, body):
-    """Send what a load balancer on this host sends for a client that sets no Attempt-Time."""
-    request = harness.http.post(node.direct_url + path).bearer_auth(harness.cluster.secrets.admin_token)
-    request = request.header("X-Forwarded-At", f"{time.time()} {socket.gethostname().lower()}:443")
+def start_write(harness, url, body, clock_error_s=None):
+    request = harness.http.post(url).bearer_auth(harness.cluster.secrets.admin_token)
+    if clock_error_s is not None:
+        request = request.header("Attempt-Time", str(time.time() + clock_error_s))
     return asyncio.ensure_future(request.body_json(body).build().send())
 
 
-async def test_a_write_from_the_load_balancer_of_a_resumed_host_is_not_saved(harness, collar):
-    paused, other, *_ = collar.list_nodes()
-    async with harness.inject_fault("pause", paused):
-        await asyncio.sleep(6)  # The ingress relays the last heartbeat for 2 s of this.
-        response = forward_write(harness, other, f"/v1/ranches/{collar.ranch_id}/herds", {"id": "late"})
+@asynccontextmanager
+async def pause_load_balancer(harness, collar):
+    """Yield the ranch's URL at a load balancer that is paused for at least 3 s, while all nodes run."""
+    load_balancer = harness.cluster.load_balancers[0]
+    load_balancer.pause()
+    try:
+        yield f"{load_balancer.url}/v1/ranches/{collar.ranch_id}"
+        await asyncio.sleep(3)
+    finally:
+        load_balancer.resume()
+
+
+async def test_a_write_that_waited_in_a_paused_load_balancer_is_not_saved(harness, collar):
+    async with pause_load_balancer(harness, collar) as url:
+        response = start_write(harness, f"{url}/herds", {"id": "late"})
     assert (await response).status == 503
+    assert [herd.id async for herd in collar.ranch.list_herds()] == ["herd"]
 
 
-async def test_a_resumed_node_saves_a_new_release(harness, collar):
-    node = collar.list_nodes()[0]
-    async with harness.inject_fault("pause", node):
+@pytest.mark.parametrize("clock_error_s", [0, -600, 600, None])
+async def test_a_release_that_waited_in_a_load_balancer_removes_no_newer_fence(
+    harness, collar, clock_error_s
+):
+    async with pause_load_balancer(harness, collar) as url:
+        response = start_write(harness, f"{url}/release", {}, clock_error_s)
+        await asyncio.sleep(1)
+        await collar.save_edit()
+    assert (await response).status == 503
+    assert not (await collar.ranch.get_herd("herd")).is_released
+    await asyncio.sleep(int((await response).get_header("Retry-After")))
+    assert (await start_write(harness, f"{url}/release", {}, clock_error_s)).status == 201
+
+
+@pytest.mark.parametrize("clock_error_s", [-600, 600, None])
+async def test_a_resumed_node_saves_a_new_release(harness, collar, clock_error_s):
+    async with AsyncExitStack() as faults:
+        for node in harness.cluster.nodes:
+            await faults.enter_async_context(harness.inject_fault("pause", node))
         await asyncio.sleep(2)
-    await harness.get_metrics(node)
-    assert (await forward_write(harness, node, f"/v1/ranches/{collar.ranch_id}/release", {})).status == 201
+    for node in harness.cluster.nodes:
+        await harness.get_metrics(node)
+    url = f"{harness.cluster.url}/v1/ranches/{collar.ranch_id}/release"
+    assert (await start_write(harness, url, {}, clock_error_s)).status == 201

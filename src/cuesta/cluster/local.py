@@ -184,18 +184,19 @@ class LocalCluster:
         config = self.config
         self.secrets = self.context.secrets.apply_overrides(config.environment)
         self.database = create_database(self.context, config.database_node_count)
+        self._upstreams = Upstreams()
+        self.load_balancers = [
+            LoadBalancer(f"nginx-{index}", self.context, self._upstreams)
+            for index in range(config.machine_count if config.node_count else 0)
+        ]
         self.nodes = [self._create_node(index) for index in range(config.node_count)]
         self.ingresses = []
-        self.load_balancers = []
         if addresses := [node.endpoint.address for node in self.nodes]:
             environment = {**config.environment, **self.secrets.to_environment()}
             ingress = Ingress(self.context, addresses, environment, config.ingress_worker_count)
-            self._upstreams = Upstreams(addresses, ingress.endpoint.address)
+            self._upstreams.addresses = addresses
+            self._upstreams.ingress_address = ingress.endpoint.address
             self.ingresses = [ingress]
-            self.load_balancers = [
-                LoadBalancer(f"nginx-{index}", self.context, self._upstreams)
-                for index in range(config.machine_count)
-            ]
 
     def _create_node(self, index: int) -> BackendNode:
         route_addresses = self.context.network.route_external_addresses
@@ -203,6 +204,7 @@ class LocalCluster:
             **{name: route_addresses(value) for name, value in self.config.environment.items()},
             **self.secrets.to_environment(),
             "CUESTA_DATABASE_URL": self.database.url,
+            "CUESTA_LOAD_BALANCER_URLS": ",".join(self.urls),
         }
         return BackendNode(f"backend-{index}", self.context, self.config.backend_command, environment)
 

@@ -5,7 +5,6 @@ its ranches to its peers before it closes the port, so a restart fails no reques
 """
 
 import asyncio
-import socket
 import zlib
 from contextlib import suppress
 from math import nan
@@ -19,8 +18,8 @@ from cuesta.server.gateways import leases, links, measurements
 from cuesta.server.gateways.counter_reads import OVERDUE_READ_INTERVAL_S, CounterReads
 from cuesta.server.membership import coordinator
 from cuesta.server.membership.dependencies import DATABASE, PROBE_INTERVAL_S, Dependencies
+from cuesta.server.membership.load_balancers import STAMP_PROCEDURE, LoadBalancers, Stamp
 from cuesta.server.membership.ownership import Ownership
-from cuesta.server.membership.paused_hosts import PausedHosts
 from cuesta.server.membership.peers import Peers
 from cuesta.server.network_server import NetworkServer
 from cuesta.server.observability.gauges import StateCollector, WebhookCollector
@@ -113,7 +112,7 @@ class Node:
             PEER_PATH, settings.node_token, tls_context, settings.tls_server_name
         )
         self.peers = peers = Peers(peer_settings, self, outcomes, tasks)
-        self.paused_hosts = PausedHosts(peers)
+        self.load_balancers = LoadBalancers(settings.load_balancer_urls, peers)
         self._directory = Directory(database, ranches, peers, tasks)
         self._admission = Admission(self._handle_batch, outcomes, settings.batch_interval_s)
         self.connections = InboundConnections(
@@ -122,7 +121,7 @@ class Node:
         self._loop_monitor = LoopMonitor(
             self._admission.queue, self.connections.is_shedding, self._recover_from_pause
         )
-        self.get_running_duration = self._loop_monitor.get_running_duration
+        self.get_latest_pause = self._loop_monitor.get_latest_pause
         self.api_admission = ApiAdmission(lambda: self.connections.late_receipts_reported_at)
         self.live_view = OwnerView(ownership, ranches, peers, self.get_status, self._loop_monitor, clock)
         self._coordinator = coordinator.Coordinator(database, ownership, ranches, peers, self._loop_monitor)
@@ -188,6 +187,7 @@ class Node:
             _CONNECT_PROCEDURE, NodeAddress, lambda address: self.peers.add_address(address).connect_now()
         )
         add_procedure(_USED_RANCHES_PROCEDURE, float, self.ranches.list_recently_used)
+        add_procedure(STAMP_PROCEDURE, Stamp, self.load_balancers.is_stamp_verified)
         add_procedure(LOOKUP_PROCEDURE, list[str], self._directory.find_in_memory)
         add_procedure(RANCH_VIEW_PROCEDURE, RanchQuery, self.live_view.build_ranch_view)
         add_procedure(SURVEY_PROCEDURE, str, self.live_view.build_survey)
@@ -208,8 +208,7 @@ class Node:
             peer_addresses=list(self.peers.connections),
             reachable_dependencies=self.dependencies.list_reachable(),
             takeover_ages_s=self.ranches.get_takeover_ages(),
-            host_name=socket.gethostname().lower(),
-            running_duration_s=self.get_running_duration(),
+            has_database_clock_stepped=self.clock.has_database_clock_stepped(),
         )
 
     def update_owners(self) -> None:
@@ -226,9 +225,10 @@ class Node:
 
     def record_status(self, status: NodeStatus) -> None:
         if status.address != self.settings.node_address:  # An ingress can know this node by two addresses.
-            self.clock.record_peer_report(status.address, status.has_clock_skew)
+            self.clock.record_peer_report(
+                status.address, status.has_clock_skew, status.has_database_clock_stepped
+            )
             self.dependencies.record_peer_status(status)
-            self.paused_hosts.record_status(status)
             self.ranches.record_takeovers(status.takeover_ages_s)
 
     def record_hints(self, hints: Hints) -> None:
@@ -241,6 +241,7 @@ class Node:
     async def prepare(self) -> None:
         """Migrate the database and load this node's ranches, retrying while the database is unavailable."""
         self.tasks.start_periodic(self._run_tick, TICK_INTERVAL_S)
+        self.load_balancers.start_probes(self.tasks)
         warning = ThrottledWarning("waiting_for_store")
         while True:
             try:

@@ -71,6 +71,7 @@ class NodeSettings:
     tls: TlsFiles | None = None  # If this is set, the port and the requests to peers use only TLS.
     # This is the name in the peers' certificates. By default, it is their address.
     tls_server_name: str | None = None
+    load_balancer_urls: tuple[str, ...] = ()
     network_server_url: str | None = None
     network_server_urls: Mapping[str, str] = field(default_factory=dict)
     network_server_key: str = ""

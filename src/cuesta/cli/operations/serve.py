@@ -57,6 +57,9 @@ def serve(
         str | None,
         build_option("TLS_SERVER_NAME", "The name in peers' certificates; default: their address."),
     ] = None,
+    load_balancer_urls: Annotated[
+        str, build_option("LOAD_BALANCER_URLS", "The load balancers to probe, separated by commas.")
+    ] = "",
     admin_token_alternate: Annotated[
         str | None, build_option("ADMIN_TOKEN_ALTERNATE", _ALTERNATE_HELP)
     ] = None,
@@ -166,6 +169,7 @@ def serve(
             node_token_alternate=node_token_alternate,
             tls=TlsFiles(tls_directory) if tls_directory else None,
             tls_server_name=tls_server_name,
+            load_balancer_urls=tuple(load_balancer_urls.replace(",", " ").split()),
             fleet_key=parse_key("CUESTA_FLEET_KEY", fleet_key),
             signing_key=parse_key("CUESTA_SIGNING_KEY", signing_key),
             network_server_url=network_server_url,

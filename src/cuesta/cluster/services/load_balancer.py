@@ -23,8 +23,8 @@ ACTIVE_WORKER_TITLE = "nginx: worker process"
 class Upstreams:
     """The nodes and the ingress of all load balancers. A drained node gets no new requests."""
 
-    addresses: list[str]
-    ingress_address: str
+    addresses: list[str] = field(default_factory=list)
+    ingress_address: str = ""
     drained_addresses: set[str] = field(default_factory=set)
 
 
@@ -67,6 +67,7 @@ class LoadBalancer(Service):
         config = render_template(
             "nginx.conf",
             listen_address=self.endpoint.listen_address,
+            own_address=self.endpoint.address,
             node_addresses=self._upstreams.addresses,
             drained_addresses=self._upstreams.drained_addresses,
             ingress_address=self._upstreams.ingress_address,

@@ -5,13 +5,14 @@ import json
 import os
 import time
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from http import HTTPStatus
 from typing import Annotated
 
 from fastapi import Depends, Header, Request, Response
 
 from cuesta.server.api.problems import REFUSAL_ERRORS, convert_error
+from cuesta.server.membership.load_balancers import Stamp
+from cuesta.server.workers.stalled_writes import Arrival
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import (
     AlreadyAppliedError,
@@ -36,14 +37,14 @@ async def _identify_attempt(
     """A write without a key is the only attempt of its request."""
     path = request.scope["path"]
     ranch_id = request.path_params.get("ranch_id", "")
-    received_at = request.state.received_at
+    received_at = request.scope["read_at"]
     request_id = os.urandom(UNKEYED_ID_BYTES)
     if key:
         head = json.dumps([key, request.method, path, request.query_params.multi_items()])
         request_id = hashlib.sha256(head.encode() + await request.body()).digest()
     clock_id = ""
     if not sent_at:
-        sent_at, clock_id = _read_forwarding_time(request)
+        sent_at, clock_id = Stamp.parse_headers(request.headers) or (received_at, "")
     attempt = Attempt(
         request_id,
         sent_at,
@@ -51,20 +52,13 @@ async def _identify_attempt(
         ranch_id,
         received_at,
         # Only a repetition tells a slow clock from a delay, and a release must not wait for one.
-        may_be_overtaken=key is not None and path != f"/v1/ranches/{ranch_id}/release",
-        check_sender=request.scope.get("check_sender"),
+        is_send_time_binding=key is not None and path != f"/v1/ranches/{ranch_id}/release",
+        max_wait_s=request.scope["arrival"].max_wait_s,
+        find_interruption=request.scope.get("find_interruption"),
         key_id=hashlib.sha256(json.dumps([key, request.method, path]).encode()).digest() if key else None,
     )
     request.state.attempt = attempt if key else None
     return attempt
-
-
-def _read_forwarding_time(request: Request) -> tuple[float, str]:
-    """Return when the cluster first read the request, and the load balancer that did, if any."""
-    with suppress(ValueError):
-        seconds, clock_id = request.headers.get("X-Forwarded-At", "").split()
-        return float(seconds), clock_id
-    return request.scope.get("read_at", request.state.received_at), ""
 
 
 KeyedAttempt = Annotated[Attempt, Depends(_identify_attempt)]
@@ -77,7 +71,10 @@ async def run_attempt(
     restart_deadline = time.monotonic() + RESTART_WINDOW_S
     is_applied = False
     request.state.attempt = None
-    request.state.received_at = time.time()
+    request.scope.setdefault("read_at", time.time())
+    if request.scope.setdefault("arrival", Arrival(time.monotonic())).was_paused:
+        # Its transaction could only confirm this, and some routes claim no request.
+        raise StaleAttemptError(await request.scope["find_interruption"]())
     while True:
         try:
             return await handle_request(request)

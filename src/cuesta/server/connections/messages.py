@@ -1,6 +1,5 @@
 """The messages of a connection, in MessagePack. Both ends number its webhooks from 0, in the order sent."""
 
-from math import inf
 from typing import Annotated
 
 import msgspec
@@ -28,8 +27,7 @@ class NodeStatus(Struct, frozen=True):
     reachable_dependencies: list[str] = []
     # These are the seconds since the node last used each ranch that the placement assigns to another owner.
     takeover_ages_s: dict[str, float] = {}
-    host_name: str = ""  # This is nginx's $hostname on the node's host.
-    running_duration_s: float = inf  # This is the time since the node's latest pause.
+    has_database_clock_stepped: bool = False
 
 
 class Hints(Struct):

@@ -54,7 +54,8 @@ class VerifiedClock:
         # These are the bounds of the database's clock minus the monotonic clock.
         self.offset_bounds_s = (-inf, inf)
         self._skewed_until = self._outvoted_until = 0.0
-        self._peer_reports: dict[str, tuple[float, bool]] = {}
+        self._agreed_bounds_s = (-inf, inf)  # These are the latest bounds that the system clock agreed with.
+        self._peer_reports: dict[str, tuple[float, float]] = {}  # Each has its expiry time and its vote.
 
     def get_time(self, ranch_id: str) -> float:
         # This runs for every webhook. The usual case therefore makes no further call.
@@ -98,11 +99,22 @@ class VerifiedClock:
         database_time = await read_database_time(database)
         self.detect_skew()  # On the primary's host both clocks step together. The peers need time to object.
         self.offset_bounds_s = database_time - time.monotonic(), database_time - started_at
+        if abs(self.get_skew_s()) <= MAX_SKEW_S:
+            self._agreed_bounds_s = self.offset_bounds_s
 
-    def record_peer_report(self, address: str, has_clock_skew: bool) -> None:
+    def has_database_clock_stepped(self) -> bool:
+        """Return whether the database's clock has stepped since the system clock last agreed with it."""
+        (low_s, high_s), (agreed_low_s, agreed_high_s) = self.offset_bounds_s, self._agreed_bounds_s
+        return max(low_s - agreed_high_s, agreed_low_s - high_s) > MAX_SKEW_S
+
+    def record_peer_report(
+        self, address: str, has_clock_skew: bool, has_database_clock_stepped: bool = False
+    ) -> None:
         """Count a heartbeat. If most nodes disagree with the database, agreeing with it proves nothing."""
         now = time.monotonic()
-        self._peer_reports[address] = now + _SETTLING_TIME_S, has_clock_skew
+        # A peer that has seen the database's clock step breaks a tie, as between the last two nodes.
+        weight = 1.25 if has_database_clock_stepped else 1.0
+        self._peer_reports[address] = now + _SETTLING_TIME_S, weight * has_clock_skew
         votes = [vote for expires_at, vote in self._peer_reports.values() if expires_at > now]
         if 2 * sum(votes) > len(votes) + 1:
             self._outvoted_until = now + _SETTLING_TIME_S

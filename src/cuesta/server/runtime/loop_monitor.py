@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable
 from math import inf
+from typing import NamedTuple
 
 from cuesta.server.observability.logs import logger
 from cuesta.server.overload import HEARTBEAT_INTERVAL_S, SILENCE_TIMEOUT_S, TICK_INTERVAL_S
@@ -11,6 +12,16 @@ from cuesta.server.webhooks.queue import WebhookQueue
 _MIN_PAUSE_S = SILENCE_TIMEOUT_S - HEARTBEAT_INTERVAL_S
 # A mean covers about half a second.
 _SAMPLE_WEIGHT = 0.1
+
+
+class Pause(NamedTuple):
+    """Both fields are values of time.monotonic()."""
+
+    started_at: float
+    ended_at: float
+
+
+NO_PAUSE = Pause(-inf, -inf)
 
 
 class LoopMonitor:
@@ -30,7 +41,7 @@ class LoopMonitor:
         self._is_sender_shedding = is_sender_shedding
         self._on_pause = on_pause
         self._ticked_at = time.monotonic()
-        self._resumed_at = -inf
+        self._pause = NO_PAUSE
 
     def record_tick(self) -> None:
         now = time.monotonic()
@@ -43,15 +54,14 @@ class LoopMonitor:
             self.disturbed_at = now
         self._ticked_at = now
 
-    def get_running_duration(self) -> float:
-        """Return the seconds since the latest pause ended."""
-        now = time.monotonic()
-        self.detect_pause(now)
-        return now - self._resumed_at
+    def get_latest_pause(self) -> Pause:
+        self.detect_pause(time.monotonic())
+        return self._pause
 
     def detect_pause(self, now: float) -> None:
         """Call before using ranch state: a resumed process can read requests before its timers run."""
         if (pause_s := now - self._ticked_at) > _MIN_PAUSE_S:
             logger.warning("node_resumed", pause_s=round(pause_s, 3))
-            self._ticked_at = self._resumed_at = self.disturbed_at = now
+            self._pause = Pause(self._ticked_at, now)
+            self._ticked_at = self.disturbed_at = now
             self._on_pause(pause_s)

@@ -36,7 +36,7 @@ _RANCH_PATH = re.compile(r"/v1/ranches/([^/]+)")
 class _Request(NamedTuple):
     receive: Receive
     send: Send
-    read_at: float  # This is a value of time.monotonic().
+    arrival: stalled_writes.Arrival
 
 
 class _Worker:
@@ -106,11 +106,12 @@ class _Worker:
         request = self._requests.get(request_id)
         return await request.receive() if request else {"type": "http.disconnect"}
 
-    async def find_stall(self, request_id: int) -> str | None:
+    async def find_interruption(self, request_id: int) -> str | None:
         if (request := self._requests.get(request_id)) is None:
             return "the node is stopping"
-        age_s = time.monotonic() - request.read_at
-        return await stalled_writes.find_stall(request.receive, age_s, self._node.get_running_duration())
+        return await stalled_writes.find_interruption(
+            request.arrival, self._node.get_latest_pause(), request.receive
+        )
 
     async def send_messages(self, request_id: int, messages: list[Message]) -> None:
         for message in messages:
@@ -135,7 +136,7 @@ class _Worker:
                 signal.raise_signal(signal.SIGTERM)
                 raise
             channel = Channel(
-                [self.receive_message, self.find_stall, self.send_messages, self.call_live_view]
+                [self.receive_message, self.find_interruption, self.send_messages, self.call_live_view]
             )
             await asyncio.get_running_loop().create_unix_connection(lambda: channel, sock=connection)
             self._channel = channel
@@ -168,9 +169,10 @@ class WorkerPool:
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         ranch_id = match[1] if (match := _RANCH_PATH.match(scope["path"])) else ""
         try:
-            running_duration_s = self._node.get_running_duration()
-            scope["read_at"], read_at = time.time(), time.monotonic()
-            await stalled_writes.refuse_stalled_write(scope, running_duration_s, self._node.paused_hosts)
+            scope["read_at"] = time.time()
+            scope["arrival"] = arrival = await stalled_writes.determine_arrival(
+                scope, self._node.get_latest_pause(), self._node.load_balancers
+            )
             is_urgent, receive = await detect_urgency(scope, receive)
             async with self._node.api_admission.admit_request(ranch_id, scope, is_urgent):
                 with (
@@ -179,7 +181,7 @@ class WorkerPool:
                     else nullcontext() as has_slot
                 ):
                     worker = self._urgent_worker if has_slot else self._select_worker(ranch_id, scope)
-                    await worker.relay_request(ranch_id, scope, _Request(receive, send, read_at))
+                    await worker.relay_request(ranch_id, scope, _Request(receive, send, arrival))
         except HttpError as error:
             self._node.metrics.api_responses.labels(error.status.value).inc()
             await send_problem(send, error)

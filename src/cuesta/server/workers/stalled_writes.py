@@ -1,47 +1,59 @@
-"""Recognizes a write that waited while a machine was paused, or whose client no longer waits for it.
+"""Determines by the cluster's clocks when a write was sent. `storage.ranches.attempts` decides on it.
 
-The client may have been refused by another node, and the farmer may have acted since.
+A request that a process reads just after a pause can have been sent at any time since the pause began.
 """
 
 import asyncio
 import time
 from contextlib import suppress
-from http import HTTPStatus
+from math import nan
+from typing import NamedTuple
 
+from starlette.datastructures import Headers
 from starlette.types import Receive, Scope
 
-from cuesta.server.http.asgi import HttpError
-from cuesta.server.membership.paused_hosts import PausedHosts
-from cuesta.storage.ranches.attempts import BACKLOG_DURATION_S, MAX_TRANSIT_TIME_S
+from cuesta.server.membership.load_balancers import PROBE_INTERVAL_S, LoadBalancers, Stamp
+from cuesta.server.runtime.loop_monitor import Pause
+from cuesta.storage.ranches.attempts import BACKLOG_DURATION_S
 
 
-async def refuse_stalled_write(scope: Scope, running_duration_s: float, paused_hosts: PausedHosts) -> None:
-    """Check a write that was just read. `running_duration_s` is the time since the node's latest pause."""
+class Arrival(NamedTuple):
+    read_at: float  # This is a value of time.monotonic().
+    was_paused: bool = False  # It counts as sent before the end of a pause.
+    max_wait_s: float = 0.0  # It may be new, or may have waited this long.
+
+
+async def determine_arrival(scope: Scope, node_pause: Pause, load_balancers: LoadBalancers) -> Arrival:
+    """Call when the request has just been read. `node_pause` is this node's latest."""
+    read_at = time.monotonic()
     if scope["method"] in ("GET", "HEAD"):
-        return
-    headers = dict(scope["headers"])
-    forwarded_at, _, load_balancer = headers.get(b"x-forwarded-at", b"0").decode("latin-1").partition(" ")
-    try:
-        age_s = abs(time.time() - float(headers.get(b"attempt-time", 0)))
-        forwarded_age_s = abs(time.time() - float(forwarded_at))
-    except ValueError:
-        return  # The API refuses an invalid Attempt-Time.
-    if scope["path"].endswith("/release"):
-        if b"attempt-time" not in headers:  # A resumed load balancer stamps an old request as new.
-            age_s = forwarded_age_s
-    elif load_balancer and age_s > MAX_TRANSIT_TIME_S:
-        read_at = time.monotonic()
-        resumed_at = await paused_hosts.find_resumption_time(load_balancer.rpartition(":")[0])
-        running_duration_s = min(running_duration_s, read_at - resumed_at)
-    if running_duration_s <= BACKLOG_DURATION_S and not age_s <= running_duration_s:
-        detail = "a node was paused, so this request was not saved; send it again"
-        raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "node_resumed", detail)
+        return Arrival(read_at)
+    clock_offset_s = time.time() - read_at
+    headers = Headers(scope=scope)
+    sent_at = nan
+    with suppress(ValueError):  # The API refuses an invalid Attempt-Time.
+        sent_at = float(headers.get("attempt-time", nan)) - clock_offset_s
+
+    def follows_pause(timestamp: float, pause: Pause | None) -> bool:
+        return pause is None or abs(read_at - timestamp) <= read_at - pause.ended_at
+
+    pause = node_pause if read_at - node_pause.ended_at <= BACKLOG_DURATION_S else None
+    stamp = Stamp.parse_headers(headers)
+    if stamp is None or not follows_pause(stamp.forwarded_at - clock_offset_s, pause):
+        return Arrival(read_at, was_paused=not follows_pause(sent_at, pause))
+    pause = await load_balancers.find_pause(stamp, default=pause)
+    if pause is None or follows_pause(sent_at, pause):
+        return Arrival(read_at)
+    if scope["path"].endswith("/release") and not pause.started_at <= sent_at <= pause.ended_at:
+        # A missing or wrong Attempt-Time is no reason to refuse a release.
+        return Arrival(read_at, max_wait_s=read_at - pause.started_at - PROBE_INTERVAL_S)
+    return Arrival(read_at, was_paused=True)
 
 
-async def find_stall(receive: Receive, age_s: float, running_duration_s: float) -> str | None:
-    """Return why a write that was read `age_s` ago must not be saved. This discards its unread body."""
-    if running_duration_s < age_s:
-        return "the node was paused"
+async def find_interruption(arrival: Arrival, node_pause: Pause, receive: Receive) -> str | None:
+    """Return what has separated the write from its client. This discards its unread body."""
+    if arrival.was_paused or node_pause.ended_at > arrival.read_at:
+        return "a node or a load balancer was paused"
     with suppress(TimeoutError):
         async with asyncio.timeout(0):
             while (await receive())["type"] != "http.disconnect":

@@ -23,7 +23,7 @@ from cuesta.server.workers.channel import Channel
 from cuesta.server.workers.notifier import Notifier
 from cuesta.server.workers.warm_up import load_edit_code, prepare_edit_statements
 from cuesta.storage.connection.database import Database
-from cuesta.storage.errors import RequestError, StaleAttemptError, StoreUnavailableError
+from cuesta.storage.errors import RequestError, StoreUnavailableError
 from cuesta.storage.ranches.event_stream import number_events
 
 # Most objects of a large response are freed before a collection sees them, and full collections, which visit
@@ -97,11 +97,7 @@ class ApiWorker:
             if not has_more:
                 messages.append(message)
 
-        async def check_sender() -> None:
-            if reason := await self._channel.call("find_stall", request_id):
-                raise StaleAttemptError(reason)
-
-        scope["check_sender"] = check_sender
+        scope["find_interruption"] = partial(self._channel.call, "find_interruption", request_id)
         try:
             await self._app(scope, partial(self._channel.call, "receive_message", request_id), send_message)
         except Exception:  # The application has sent its response to this.

@@ -12,7 +12,12 @@ from typing import Any, NamedTuple
 import asyncpg
 
 from cuesta.storage.connection.database import Connection, Database
-from cuesta.storage.errors import IdempotencyKeyReusedError, OvertakenAttemptError, RecordedRefusalError
+from cuesta.storage.errors import (
+    IdempotencyKeyReusedError,
+    OvertakenAttemptError,
+    RecordedRefusalError,
+    StaleAttemptError,
+)
 
 MAX_TRANSIT_TIME_S = 2.0  # Requests that were sent within this time of each other count as concurrent.
 BACKLOG_DURATION_S = 1.0  # A resumed process reads all waiting requests within this time.
@@ -57,9 +62,10 @@ class Attempt(NamedTuple):
     clock_id: str = ""
     ranch_id: str = ""
     received_at: float = 0.0
-    may_be_overtaken: bool = False  # If this is true, `sent_at` also orders it among the ranch's requests.
-    # This raises StaleAttemptError if the client has given up, or the node has been paused.
-    check_sender: Callable[[], Awaitable[None]] | None = None
+    is_send_time_binding: bool = False  # If so, `sent_at` also orders it among the ranch's requests.
+    max_wait_s: float = 0.0  # It can have waited this long in a paused process before `received_at`.
+    # This returns a reason if the client has given up, or a process on the attempt's path has been paused.
+    find_interruption: Callable[[], Awaitable[str | None]] | None = None
     key_id: bytes | None = None  # Unlike `request_id`, this omits the query and the body.
 
 
@@ -89,15 +95,28 @@ async def claim_request(connection: Connection, attempt: Attempt | None) -> bool
         await _claim_key(connection, attempt)
     else:
         await connection.execute(_DELETE_PREVIOUS_UNKEYED, *values[1:])
-    if attempt.check_sender:
-        await attempt.check_sender()
-    if attempt.may_be_overtaken and _was_delayed(attempt, stored):
-        query = """
-            SELECT true FROM decided_requests WHERE request_id <> $1 AND ranch_id = $2 AND received_at > $3
-        """
-        if await connection.fetchval(query, *values[:2], attempt.sent_at + MAX_TRANSIT_TIME_S):
-            raise OvertakenAttemptError("a change that was made after its Attempt-Time is already saved")
+    await _reject_stale_attempt(connection, attempt, stored)
     return True
+
+
+async def _reject_stale_attempt(
+    connection: Connection, attempt: Attempt, refused: asyncpg.Record | None
+) -> None:
+    """An attempt is stale if, since it was sent, its path was interrupted or a later write overtook it.
+
+    One that has only queued in running processes is concurrent with later writes, since its client waits.
+    """
+    if attempt.find_interruption and (reason := await attempt.find_interruption()):
+        raise StaleAttemptError(reason)
+    if attempt.max_wait_s:
+        sent_at, error_type = attempt.received_at - attempt.max_wait_s, StaleAttemptError
+    elif attempt.is_send_time_binding and _was_delayed(attempt, refused):
+        sent_at, error_type = attempt.sent_at + MAX_TRANSIT_TIME_S, OvertakenAttemptError
+    else:
+        return
+    query = "SELECT true FROM decided_requests WHERE request_id <> $1 AND ranch_id = $2 AND received_at > $3"
+    if await connection.fetchval(query, attempt.request_id, attempt.ranch_id, sent_at):
+        raise error_type("it was delayed, and a later change is already saved")
 
 
 async def _claim_key(connection: Connection, attempt: Attempt) -> None:
