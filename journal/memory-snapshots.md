@@ -1,20 +1,38 @@
-# A primary that resumes from a memory snapshot loses commits
+# A primary that resumed from a memory snapshot lost commits
 
-This bug is open. It was known from the design of the [start check](old-disks.md#cost-and-limits), which a resumed machine does not
-run. `tests/cluster/test_memory_snapshot.py` now shows it, as an expected failure. The test imitates the snapshot: it starts the server
-from an old disk image, and lets Patroni adopt it without the check. Acknowledged rows were lost in its first run.
-
-The rollback must end within the 10 s after which the standbys replace a silent primary. After that they follow a new timeline, and
-the resumed machine can commit nothing.
+This was known from the design of the [start check](old-disks.md#cost-and-limits), which a resumed machine does not run. If the
+rollback ended before the standbys had replaced the silent primary, they reconnected within 0.5 s, streamed from the start of their
+segment, and overwrote the only copies of the later commits.
 
 ## Options
 
-None was built. All were judged by reading the sources.
+Only the last was built. The others were judged by reading the sources.
 
 | Option | Verdict |
 |---|---|
-| The standbys take the lease when they are ahead of the primary | It loses a race. A standby reconnects within 0.5 s, streams from the start of its segment, and overwrites the only copies. |
+| The standbys take the lease when they are ahead of the primary | It loses the race with their reconnection. |
 | A counter in memory and in etcd, with a restart when they differ | It detects every rollback, but loses the same race. |
 | A jump of the clock | The guest's clock can resume where it stopped. |
 | The backend remembers the highest WAL position | The primary passes that position again with other records. |
-| Refuse replication connections in `pg_hba.conf` while both standbys stream, and admit one only after the counter is verified | This would close the race, and is the one to try. It puts etcd and the maintenance service into each reconnection of a standby, so it needs the failover tests and a real hypervisor. |
+| A check in the standby's `restore_command`, which precedes each connection | It must block while the primary is unreachable, which also blocks replay and promotion. |
+| Refuse replication connections in `pg_hba.conf` while both standbys stream | Chosen. The refusal is part of the snapshot, so there is no race. |
+
+When a standby's connection ends, the primary compares each standby's last segment with its own, and then admits them. That needs no
+counter and no etcd. If a standby has WAL that it lacks, it gives the lease to the most advanced one, and has itself copied again.
+A rewind would be wrong, because `pg_rewind` assumes equal WAL up to the fork of the timelines.
+
+The first draft compared the bytes before a standby's replayed position. After a switch of segments, that position can lie in pages
+that were never received, so a healthy primary would have been replaced. It also trusted a standby of an earlier timeline.
+
+## Cost and limits
+
+A standby reconnects up to 0.5 s later, or about 4 s if the other one does not answer, and only while the primary's maintenance
+service runs. `pg_basebackup` from another database host is refused while both standbys stream.
+
+A snapshot that was taken while a standby was absent has no refusal in it. That is a second failure, as is a crash of the resumed
+machine between the handover and the start of its copy.
+
+## Tests
+
+`tests/cluster/test_memory_snapshot.py` imitates the snapshot: it starts the server from an old disk image, and lets Patroni adopt it
+without the check. It lost acknowledged rows before. No real hypervisor was tried.

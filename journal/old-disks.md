@@ -54,7 +54,7 @@ were less than a segment old, so the checkpoint followed the switch and was rewo
   the primary back with an empty disk.
 - A standby that cannot become consistent reports no position, and blocks the comparison until it is emptied.
 - The check trusts etcd, and runs only when Patroni starts. It covers neither an etcd member that votes with an old
-  disk, nor a machine that is rolled back together with its memory.
+  disk, nor a machine that is [rolled back together with its memory](memory-snapshots.md).
 
 ## Measurements
 

@@ -5,19 +5,36 @@ import asyncio
 import pytest
 
 from cuesta.cluster.services import patroni
+from cuesta.cluster.tasks import wait_until
+from cuesta.deploy.probes import query_condition
 from cuesta.deploy.programs import find_program
-from tests.support.cluster import RowWriter, restore_disk_image, take_disk_image
+from tests.support.cluster import RowWriter, connect_database, restore_disk_image, take_disk_image
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
 OBSERVATION_TIME_S = 20  # A failover would end within this time.
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=False,
-    reason="a rollback within the lease's renewal timeout is not detected",
-)
+async def wait_until_guarded(primary):
+    query = "SELECT bool_or(auth_method = 'reject') FROM pg_hba_file_rules"
+    await wait_until("replication is guarded", lambda: query_condition(primary.superuser_url, query))
+
+
+async def test_standbys_reconnect_to_a_primary_that_was_not_rolled_back(store):
+    index = await store.database.find_primary()
+    primary = store.database.nodes[index]
+    async with RowWriter(store.database) as writer:
+        for statement in ("SELECT", "SELECT pg_switch_wal()"):
+            await wait_until_guarded(primary)
+            async with connect_database(primary.superuser_url) as connection:
+                await connection.execute(
+                    f"{statement}; SELECT pg_terminate_backend(pid) FROM pg_stat_replication"
+                )
+            await writer.wait_for_commits()
+        await store.database.wait_until_healthy()
+        assert await store.database.find_primary() == index
+
+
 async def test_primary_that_resumes_from_a_snapshot_loses_no_commit(store, tmp_path, monkeypatch):
     """As after a resumed snapshot, no start check runs, and Patroni finds a running primary with old data."""
     node = store.database.nodes[await store.database.find_primary()]
@@ -26,9 +43,14 @@ async def test_primary_that_resumes_from_a_snapshot_loses_no_commit(store, tmp_p
     monkeypatch.setattr(patroni, "LAUNCH_SCRIPT", patroni.LAUNCH_SCRIPT.replace("cd /", start_server))
     monkeypatch.setattr(patroni, "prepare_database_start", lambda *_: asyncio.sleep(0))
     async with RowWriter(store.database) as writer:
+        await wait_until_guarded(node)
         await take_disk_image(node, tmp_path / "image")
         await writer.wait_for_commits()
         await restore_disk_image(node, tmp_path / "image")
         await node.start()
         await asyncio.sleep(OBSERVATION_TIME_S)
         assert not await writer.find_lost_rows()
+        await writer.wait_for_commits()
+        await store.database.wait_until_healthy()
+    query = f"SELECT array_agg(id) @> '{set(writer.acknowledged_at)}' FROM rows"
+    await wait_until("the former primary has every row", lambda: query_condition(node.superuser_url, query))
