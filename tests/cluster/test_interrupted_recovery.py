@@ -10,6 +10,8 @@ import psutil
 import pytest
 
 from cuesta.cluster.tasks import READINESS_TIMEOUT_S, run_concurrently, wait_until
+from cuesta.deploy.configuration import render_template
+from cuesta.deploy.files import write_private_file
 from cuesta.deploy.probes import query_condition, query_value
 from tests.support.cluster import RowWriter, connect_database, find_roles, restore_disk_image, take_disk_image
 
@@ -158,3 +160,14 @@ async def test_power_loss_before_a_standby_is_consistent(store):
         await run_concurrently(node.start() for node in database.nodes)
         await writer.wait_for_commits()
         assert not await writer.find_lost_rows()
+
+
+@pytest.mark.parametrize(("command", "is_kept"), [("true", True), ("echo new > data.partial/table", False)])
+async def test_failed_rewind_keeps_the_data_unless_it_has_changed_a_file(tmp_path, command, is_kept):
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data/table").write_text("previous")
+    write_private_file(tmp_path / "pg_rewind", f"#!/bin/sh\n{command}\nexit 1")
+    script = render_template("pg_rewind.sh", bin_directory=tmp_path, state_directory=tmp_path)
+    process = await asyncio.create_subprocess_exec("sh", "-c", script, cwd=tmp_path)
+    assert await process.wait() == 1
+    assert (tmp_path / "data/table").exists() == is_kept
