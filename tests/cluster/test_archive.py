@@ -181,6 +181,7 @@ def test_target_that_the_archive_lacks_is_refused(bucket):
     with pytest.raises(ClusterError, match="has no timeline 9"):
         verify_target(bucket.archive, RecoveryTarget(timeline=9))
     bucket.upload_stream("wals/00000009.history", BytesIO(b"1\t0/2000000\tno recovery target specified\n"))
+    bucket.upload_stream(format_stem(1), BytesIO())
     verify_target(bucket.archive, RecoveryTarget(timeline=9))
 
 
@@ -197,6 +198,17 @@ def test_archive_is_continuous_only_with_a_base_backup_and_all_later_segments(bu
     bucket.upload_stream("wals/00000002.history", BytesIO(b"1\t1/1000028\tbefore 2027-01-01\n"))
     assert add_segments(257, 258, timeline=2)
     assert not add_segments(260, timeline=2)
+
+
+def test_restore_names_the_file_that_it_needs_to_reach_the_latest_timeline(bucket):
+    add_base_backup(bucket, BaseBackup("first", format_segment(1), datetime.now(UTC)))
+    for stem in (format_stem(1), format_stem(2), format_stem(3, timeline=2)):
+        bucket.upload_stream(stem, BytesIO())
+    for stem in ("wals/00000002.history", format_stem(2, timeline=2)):
+        with pytest.raises(ClusterError, match=f"lacks the WAL file {Path(stem).name}"):
+            verify_target(bucket.archive, RecoveryTarget())
+        bucket.upload_stream(stem, BytesIO(b"1\t0/2000028\tno recovery target specified\n"))
+    verify_target(bucket.archive, RecoveryTarget())
 
 
 async def test_segments_are_not_padded_while_uploads_fail(postgres):

@@ -7,10 +7,12 @@ import shutil
 import signal
 import socket
 import sys
+import threading
 import uuid
 from contextlib import asynccontextmanager
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
+from unittest.mock import Mock
 
 import boto3
 import msgspec
@@ -18,8 +20,9 @@ import pyrage
 import pytest
 import zstandard
 
+from cuesta.cli.operations.deploy_services import _back_up_if_due
 from cuesta.cluster.tasks import wait_until
-from cuesta.deploy.archive.base_backups import upload_base_backup
+from cuesta.deploy.archive.base_backups import list_base_backups, upload_base_backup
 from cuesta.deploy.archive.bootstrap import TARGET_FILE, RecoveryTarget
 from cuesta.deploy.archive.bucket import Bucket, read_archive
 from cuesta.deploy.archive.wal import build_archive_parameters, upload_wal_file
@@ -34,6 +37,7 @@ from cuesta.domain.schedules import VERSION_BURST
 from cuesta.storage.connection.database import Database
 from cuesta.storage.maintenance.schema import NUMBERED_MIGRATION_IDS, apply_migrations
 from cuesta.storage.maintenance.upgrade import is_schema_current, migrate
+from tests.reproductions.support.releases import install_release
 from tests.support.cluster import connect_database
 from tests.support.object_store import run_object_store
 
@@ -49,6 +53,16 @@ from cuesta.deploy.installer import Bundle, install_bundle
 bundle = Bundle("barman-3.20", (), ("python 3.12.*", "pip", "psycopg2"), ("barman[cloud,zstandard]==3.20.*",))
 install_bundle(bundle, pathlib.Path(sys.argv[1]))
 os._exit(0)
+"""
+MIGRATE_AND_BACK_UP = """
+import asyncio, pathlib, sys
+from cuesta.cli.operations.deploy_services import Bucket, Database, read_archive, upload_base_backup
+from cuesta.storage.maintenance.upgrade import migrate
+async def main(archive_path, url, superuser_url):
+    async with Database(url) as database:
+        await migrate(database)
+    await upload_base_backup(Bucket(read_archive(pathlib.Path(archive_path))), superuser_url)
+asyncio.run(main(*sys.argv[1:]))
 """
 
 
@@ -280,3 +294,74 @@ async def test_repeated_restore_skips_the_versions_of_a_lost_restored_database(
         async with host.run_server(archive_mode="off") as database:
             floors += (await database.fetch("SELECT version_floor FROM installation"))[0]
     assert floors[1] > floors[0] + VERSION_BURST
+
+
+async def test_gap_in_the_wal_ends_a_restore_only_with_consent(deployment_directory, directory):
+    async with run_archived_host(deployment_directory, directory) as (host, database):
+        await host.archive_current_segment()
+        await add_ranch(database, "in-gap")
+        await host.archive_current_segment()
+        host.bucket.delete_objects([max(host.bucket.list_objects("wals/"))])
+        await add_ranch(database, "after-gap")
+    host = Host(deployment_directory, directory / "new")
+    with pytest.raises(ClusterError, match="lacks the WAL file"):
+        await host.bootstrap_database()
+    assert await host.restore_ranch_ids(RecoveryTarget(allows_gap=True)) == {"archived"}
+
+
+async def test_repeated_bootstrap_keeps_its_target(deployment_directory, directory):
+    async with run_archived_host(deployment_directory, directory) as (_, database):
+        target = RecoveryTarget(datetime.now(UTC))
+        await add_ranch(database, "undone")
+    host = Host(deployment_directory, directory / "new")
+    await host.bootstrap_database(target)
+    shutil.rmtree(host.data_directory)  # Patroni discards it if a later step of the bootstrap fails.
+    assert await host.restore_ranch_ids() == {"archived"}
+
+
+async def test_restore_skips_a_base_backup_that_was_running_at_the_target_of_an_earlier_restore(
+    deployment_directory, directory
+):
+    async with run_archived_host(deployment_directory, directory) as (host, database):
+        may_upload = threading.Event()
+        upload_stream = host.bucket.upload_stream
+        host.bucket.upload_stream = lambda *arguments: may_upload.wait(600) and upload_stream(*arguments)
+        backup = asyncio.create_task(upload_base_backup(host.bucket, host.superuser_url))
+        await host.wait_for_condition("SELECT backup_streamed > 0 FROM pg_stat_progress_basebackup")
+        target = RecoveryTarget(datetime.now(UTC))
+        await add_ranch(database, "undone")
+        may_upload.set()
+        await backup
+    host = Host(deployment_directory, directory / "restored")
+    await host.bootstrap_database(target)
+    async with host.run_server() as database:
+        await add_ranch(database, "later")
+        await host.archive_current_segment()
+    assert await Host(deployment_directory, directory / "new").restore_ranch_ids() == {"archived", "later"}
+
+
+async def test_base_backup_is_not_repeated_if_the_bucket_refuses_deletes(
+    deployment_directory, directory, monkeypatch
+):
+    async with run_archived_host(deployment_directory, directory) as (host, _):
+        monkeypatch.setattr("cuesta.deploy.archive.base_backups.RETENTION", timedelta(0))
+        monkeypatch.setattr(Bucket, "delete_objects", Mock(side_effect=ClusterError("AccessDenied")))
+        for _ in range(2):
+            await _back_up_if_due(host.archive, host.superuser_url)
+    assert Bucket.delete_objects.called
+    assert len(list_base_backups(host.bucket)) == 2
+
+
+async def test_archive_of_release_0_3_restores(deployment_directory, directory):
+    executable = await asyncio.to_thread(install_release, "0.3.0")
+    host = Host(deployment_directory, directory / "lost")
+    await host.bootstrap_database()
+    replace_link(host.directory / "bin/cuesta", executable)
+    async with host.run_server() as database:
+        await host.create_database()
+        arguments = [MIGRATE_AND_BACK_UP, host.directory / "archive.json", host.url, host.superuser_url]
+        await run_command("the base backup", Command([executable.with_name("python"), "-c", *arguments]))
+        await add_ranch(database, "archived")
+        await host.archive_current_segment()
+    assert not host.bucket.list_objects("owner/")
+    assert await Host(deployment_directory, directory / "new").restore_ranch_ids() == {"archived"}

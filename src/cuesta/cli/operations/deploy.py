@@ -137,12 +137,15 @@ def restore_from_archive(
         ),
     ] = None,
     timeline: Annotated[int | None, typer.Option(min=1, help="Default: the latest.")] = None,
+    allow_gap: Annotated[
+        bool, typer.Option("--allow-gap", help="Stop at a missing WAL file, and lose all later edits.")
+    ] = False,
 ) -> None:
     """Move this host's data aside. Once all three hosts have, they restore the archive."""
     if time and time > datetime.now(UTC):
         raise CommandError(f"--time {time.isoformat()} is in the future")
     _require_installed_host()
-    for directory in reset_host(RecoveryTarget(time, timeline)):
+    for directory in reset_host(RecoveryTarget(time, timeline, allow_gap)):
         print(f"Kept the previous data in {directory}.")
     print("The restore starts once all three hosts have run this command: journalctl -fu cuesta-database")
     print("When it has ended, run `cuesta after-restore`.")

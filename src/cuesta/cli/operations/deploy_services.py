@@ -15,7 +15,7 @@ import typer
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.operations.wal import ArchivePathOption
 from cuesta.deploy.archive.base_backups import delete_expired_backups, upload_base_backup
-from cuesta.deploy.archive.bootstrap import TARGET_FILE, create_data_directory
+from cuesta.deploy.archive.bootstrap import create_data_directory, delete_reached_target
 from cuesta.deploy.archive.bucket import Archive, Bucket, read_archive
 from cuesta.deploy.archive.timelines import is_archive_continuous
 from cuesta.deploy.archive.version_offsets import read_version_offset, write_version_offset
@@ -113,7 +113,7 @@ async def _maintain_archive(archive: Archive, config: DatabaseStartConfig) -> No
         await asyncio.sleep(CHECK_INTERVAL_S)
         is_primary = await query_value(url, _IS_PRIMARY)
         if is_primary is not None:  # Another host may have performed the restore.
-            Path(config.data_directory).with_name(TARGET_FILE).unlink(missing_ok=True)
+            await delete_reached_target(config)
             await limit_pending_segments(url)
         try:
             if is_primary and time.monotonic() >= next_check_time:
@@ -181,9 +181,12 @@ async def _back_up_if_due(archive: Archive, superuser_url: str) -> None:
         if (await fetch_backup_ages(database)).base_backup_s > BASE_BACKUP_INTERVAL_S:
             bucket = Bucket(archive)
             await upload_base_backup(bucket, superuser_url)
-            await asyncio.to_thread(delete_expired_backups, bucket, datetime.now(UTC))
             await record_base_backup(database)
             logger.info("base_backup_uploaded")
+            try:
+                await asyncio.to_thread(delete_expired_backups, bucket, datetime.now(UTC))
+            except ClusterError as error:
+                logger.warning("expired_backups_not_deleted", reason=str(error))
 
 
 def _execute_program(command: list[str]) -> None:

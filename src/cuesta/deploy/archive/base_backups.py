@@ -109,7 +109,8 @@ def _upload_data_directory(bucket: Bucket, superuser_url: str, backup_id: str) -
         with _run_filter(arguments, {"PGPASSWORD": archive.replication_password}) as process:
             bucket.upload_stream(stem, cast(IO[bytes], process.stdout))
     except ClusterError:
-        bucket.delete_objects(bucket.list_objects(stem))  # A failing backup is repeated every minute.
+        with suppress(ClusterError):
+            bucket.delete_objects(bucket.list_objects(stem))  # A failing backup is repeated every minute.
         raise
 
 

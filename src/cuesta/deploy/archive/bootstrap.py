@@ -16,13 +16,15 @@ import msgspec
 
 from cuesta.deploy.archive.base_backups import BaseBackup, download_base_backup
 from cuesta.deploy.archive.bucket import Archive, Bucket
-from cuesta.deploy.archive.timelines import list_usable_backups
+from cuesta.deploy.archive.timelines import find_missing_file, list_usable_backups
 from cuesta.deploy.archive.wal import OWNER_PREFIX, WAL_PREFIX, build_restore_command
 from cuesta.deploy.configuration import format_database_url
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import read_state, sync_directory
-from cuesta.deploy.probes import query_condition, query_value
+from cuesta.deploy.probes import create_client, query_condition, query_value
 from cuesta.deploy.process import Command, run_command
+from cuesta.deploy.recovery.database_start import DatabaseStartConfig
+from cuesta.deploy.recovery.leader_state import fetch_leader_state
 
 TARGET_FILE = "recovery-target.json"  # This file is stored beside the data directory.
 POLL_INTERVAL_S = 0.5
@@ -36,6 +38,15 @@ class RecoveryTarget(msgspec.Struct, frozen=True):
 
     time: datetime | None = None
     timeline: int | None = None
+    allows_gap: bool = False
+
+    def verify_continuity(self, bucket: Bucket, backup: BaseBackup) -> None:
+        """PostgreSQL takes a missing file for the end of the WAL. That fails only a recovery to a `time`."""
+        if not (self.time or self.allows_gap) and (name := find_missing_file(bucket, backup, self.timeline)):
+            raise ClusterError(
+                f"{bucket.archive.url} lacks the WAL file {name}, so a restore would lose every later edit. "
+                "Put the file back, or accept that loss with `cuesta deploy restore --allow-gap`"
+            )
 
     def select_backup(self, backups: list[BaseBackup]) -> BaseBackup:
         for backup in reversed(backups):
@@ -60,7 +71,8 @@ async def create_data_directory(
     bucket = Bucket(archive)
     if (backups := list_usable_backups(bucket, target.timeline if target else None)) or target:
         target = target or RecoveryTarget()
-        is_encrypted = download_base_backup(bucket, target.select_backup(backups), staging_directory)
+        target.verify_continuity(bucket, backup := target.select_backup(backups))
+        is_encrypted = download_base_backup(bucket, backup, staging_directory)
         with tempfile.TemporaryDirectory(dir=data_directory.parent) as scratch_directory:
             await _replay_wal(
                 archive, target, staging_directory, Path(scratch_directory), finish_restore, is_encrypted
@@ -72,8 +84,17 @@ async def create_data_directory(
         options = "--username=postgres", "--encoding=UTF8", "--locale=C.UTF-8"
         await run_command("initdb", Command([f"{archive.bin_directory}/initdb", *options, staging_directory]))
     staging_directory.rename(data_directory)
-    target_path.unlink(missing_ok=True)
     sync_directory(data_directory.parent)
+
+
+async def delete_reached_target(config: DatabaseStartConfig) -> None:
+    """Call this while the local server runs. Patroni can repeat a bootstrap until it has recorded its end."""
+    path = Path(config.data_directory).with_name(TARGET_FILE)
+    if path.exists():
+        async with create_client(config.identity) as client:
+            state = await fetch_leader_state(client, config.etcd_addresses)
+        if state and state.values["initialize"]:
+            path.unlink(missing_ok=True)
 
 
 async def _replay_wal(

@@ -28,6 +28,7 @@ EXIT_NOT_FOUND = 100  # No other failure of the command line has this status.
 
 _TIMELINE_DIGIT_COUNT = 8
 _DIRECTORY_DIGIT_COUNT = 16
+_SEGMENTS_PER_DIRECTORY = 2**32 // SEGMENT_BYTES
 _SEGMENT_PATTERN = re.compile("[0-9A-F]{24}")
 _SYSTEM_ID = struct.Struct("q")
 _SYSTEM_ID_OFFSET = 24  # This is its offset in a segment. In pg_control, it is the first field.
@@ -132,6 +133,27 @@ def get_segment_number(segment_name: str) -> int:
     """Return the position of a segment in the WAL, whatever its timeline."""
     high, low = divmod(int(segment_name[_TIMELINE_DIGIT_COUNT:], 16), 2**32)
     return (high << 32) // SEGMENT_BYTES + low
+
+
+def format_segment_name(timeline: int, number: int) -> str:
+    high, low = divmod(number, _SEGMENTS_PER_DIRECTORY)
+    return f"{timeline:08X}{high:08X}{low:08X}"
+
+
+def find_last_segment(bucket: Bucket, first_name: str) -> str:
+    """Return the segment in which the first base backup from `first_name` on has ended.
+
+    Without its label, return `first_name`. PostgreSQL itself refuses a backup whose end it cannot reach.
+    """
+    timeline, number = get_timeline(first_name), get_segment_number(first_name)
+    for name in (first_name, format_segment_name(timeline, number + _SEGMENTS_PER_DIRECTORY)):
+        for object_name in sorted(
+            bucket.list_objects(_get_directory(name), _get_directory(first_name) + first_name)
+        ):
+            if _get_file_name(object_name).endswith(".backup"):
+                bucket.download_stream(object_name, label := BytesIO())
+                return max(_SEGMENT_PATTERN.findall(label.getvalue().decode()), default=first_name)
+    return first_name
 
 
 def list_segments(bucket: Bucket, first_name: str) -> list[str]:
