@@ -28,6 +28,9 @@ def serve_ingress(
     webhook_token_alternate: Annotated[
         str | None, build_option("WEBHOOK_TOKEN_ALTERNATE", "Also accepted, during a rotation.")
     ] = None,
+    token_file: Annotated[
+        Path | None, build_option("INGRESS_TOKEN_FILE", "SIGHUP rereads both tokens' variables from it.")
+    ] = None,
     network_server: Annotated[Dialect, build_option("NETWORK_SERVER", "The server's dialect.")] = Dialect.TTS,
     host: Annotated[str, build_option("INGRESS_HOST", "The address to listen on.")] = "127.0.0.1",
     port: Annotated[int, build_option("INGRESS_PORT", "The port to listen on.", min=1, max=65535)] = 8480,
@@ -66,6 +69,7 @@ def serve_ingress(
         dialect=network_server,
         webhook_tokens=AcceptedTokens(webhook_token, webhook_token_alternate),
         connection=ConnectionSettings(INGRESS_PATH, webhook_token, tls_context, tls_server_name),
+        token_path=token_file,
     )
     try:
         sockets = bind_sockets(settings)

@@ -37,7 +37,10 @@ UNIT_PROGRAMS = {
 # This matches the lines of patroni.yml and nginx.conf that list the hosts. Both services apply them on
 # SIGHUP.
 HOST_LINE_PATTERN = re.compile(rb"^ +(- hostssl|server \d).*\n", re.MULTILINE)
-RELOADED_UNITS = ("database", "nginx")
+TOKEN_LINE_PATTERN = re.compile(
+    rb"^CUESTA_WEBHOOK_TOKEN.*\n", re.MULTILINE
+)  # So does the ingress with these.
+RELOADED_UNITS = ("database", "nginx", "ingress")
 
 
 def install_host(directory: Path, *, force: bool, report: Callable[[str], None]) -> None:
@@ -159,12 +162,13 @@ def _restart_if_changed(name: str, account: str, report: Callable[[str], None]) 
     paths = [layout.UNIT_DIRECTORY / f"{unit}.service", *sorted((CONFIG_ROOT / account).iterdir())]
     programs = [bytes((BIN_DIRECTORY / program).resolve()) for program in UNIT_PROGRAMS[name]]
     content = b"\0".join([*programs, *map(Path.read_bytes, paths)])
-    digest, digest_without_hosts = (
-        hashlib.sha256(each).hexdigest() for each in (content, HOST_LINE_PATTERN.sub(b"", content))
+    reloaded_lines = TOKEN_LINE_PATTERN if name == "ingress" else HOST_LINE_PATTERN
+    digest, restart_digest = (
+        hashlib.sha256(each).hexdigest() for each in (content, reloaded_lines.sub(b"", content))
     )
     digest_path = DIGEST_DIRECTORY / name
     applied_digests = digest_path.read_text().split() if digest_path.exists() else []
-    is_changed = digest not in applied_digests and digest_without_hosts not in applied_digests
+    is_changed = digest not in applied_digests and restart_digest not in applied_digests
     must_reload = not is_changed and digest not in applied_digests and name in RELOADED_UNITS
     report(f"{'Restarting' if is_changed else 'Reloading' if must_reload else 'Unchanged:'} {unit}")
     run_program("systemctl", "enable", unit)
@@ -172,7 +176,7 @@ def _restart_if_changed(name: str, account: str, report: Callable[[str], None]) 
     if must_reload:
         run_program("systemctl", "kill", "--kill-who=main", "--signal=HUP", unit)
     DIGEST_DIRECTORY.mkdir(exist_ok=True)
-    write_private_file(digest_path, f"{digest} {digest_without_hosts}")
+    write_private_file(digest_path, f"{digest} {restart_digest}")
     return is_changed
 
 

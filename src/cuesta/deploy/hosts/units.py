@@ -89,6 +89,7 @@ class Deployment:
             # These nodes name the added hosts, so adding one restarts no ingress.
             "CUESTA_NODES": ",".join(self._list_addresses("backend")),
             "CUESTA_INGRESS_PORT": str(PORTS["ingress"]),
+            "CUESTA_INGRESS_TOKEN_FILE": str(directory / "generated.env"),
             "CUESTA_NODE_AUTHORITY": str(directory / NODE_AUTHORITY_PATH.name),
             "CUESTA_TLS_SERVER_NAME": NODE_SERVER_NAME,
             **{name: node_variables[name] for name in INGRESS_VARIABLES if name in node_variables},

@@ -44,10 +44,10 @@ def build_unavailable_error(detail: str) -> HttpError:
     return HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "node_unavailable", detail)
 
 
-@dataclass(frozen=True, repr=False)
+@dataclass(repr=False)
 class ConnectionSettings:
     path: str
-    token: str
+    token: str  # A new value applies from the next connection on.
     tls_context: ssl.SSLContext | None
     tls_server_name: str | None  # By default, a certificate must name the node's address.
 

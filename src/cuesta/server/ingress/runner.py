@@ -1,23 +1,31 @@
-"""Runs the processes of an ingress until SIGTERM or SIGINT. They share one port."""
+"""Runs the processes of an ingress until SIGTERM or SIGINT. They share one port.
+
+SIGHUP reloads the tokens, because a restart would fail the webhooks of a network server with one ingress.
+"""
 
 import asyncio
 import gc
 import multiprocessing
 import multiprocessing.connection
+import os
 import signal
 import socket
 from collections.abc import Sequence
 from dataclasses import dataclass
+from pathlib import Path
 
 import uvloop
 
+from cuesta.deploy.errors import ClusterError
+from cuesta.deploy.files import read_environment
 from cuesta.integrations.dialect import Dialect
 from cuesta.server.connections.outbound import ConnectionSettings
 from cuesta.server.http.listening import bind_socket
 from cuesta.server.ingress.http_server import HttpServer
 from cuesta.server.ingress.router import IngressRouter
 from cuesta.server.ingress.routes import IngressRoutes
-from cuesta.server.settings import AcceptedTokens
+from cuesta.server.observability.logs import logger
+from cuesta.server.settings import AcceptedTokens, validate_token
 from cuesta.server.webhooks.endpoint import WebhookEndpoint
 from cuesta.server.webhooks.outcomes import OutcomeCounts
 from cuesta.server.webhooks.priorities import Classifier
@@ -35,6 +43,7 @@ class IngressSettings:
     dialect: Dialect
     webhook_tokens: AcceptedTokens
     connection: ConnectionSettings
+    token_path: Path | None = None
 
 
 def bind_sockets(settings: IngressSettings) -> list[socket.socket]:
@@ -51,6 +60,7 @@ def run_ingress(settings: IngressSettings, sockets: list[socket.socket]) -> bool
     workers = [
         context.Process(target=_run_worker, args=(settings, classifier, each, sockets)) for each in sockets
     ]
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])  # Each process first sets its handler.
     for worker in workers:
         worker.start()
     for listener in sockets:
@@ -60,6 +70,13 @@ def run_ingress(settings: IngressSettings, sockets: list[socket.socket]) -> bool
         for worker in workers:
             worker.terminate()
 
+    def forward_reload(*_: object) -> None:
+        for worker in workers:
+            if worker.pid and worker.is_alive():
+                os.kill(worker.pid, signal.SIGHUP)
+
+    signal.signal(signal.SIGHUP, forward_reload)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])
     signal.signal(signal.SIGTERM, stop_workers)
     signal.signal(signal.SIGINT, stop_workers)
     multiprocessing.connection.wait([worker.sentinel for worker in workers])
@@ -93,7 +110,23 @@ async def _serve_webhooks(settings: IngressSettings, classifier: Classifier, lis
     endpoint = WebhookEndpoint(
         settings.dialect, settings.webhook_tokens, classifier, router.route_webhook, outcomes
     )
+    loop.add_signal_handler(signal.SIGHUP, _reload_tokens, settings, endpoint)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])
     router.start_connections()
     server = HttpServer(listener, IngressRoutes(endpoint, router).handle_request, router.get_batch_interval)
     await server.serve_until(should_exit)
     await router.tasks.aclose()
+
+
+def _reload_tokens(settings: IngressSettings, endpoint: WebhookEndpoint) -> None:
+    if not settings.token_path:
+        return
+    try:
+        variables = read_environment(settings.token_path)
+        validate_token("CUESTA_WEBHOOK_TOKEN", token := variables.get("CUESTA_WEBHOOK_TOKEN", ""))
+    except (ClusterError, OSError, ValueError) as error:
+        logger.error("tokens_not_reloaded", path=str(settings.token_path), reason=str(error))
+    else:
+        endpoint.tokens = AcceptedTokens(token, variables.get("CUESTA_WEBHOOK_TOKEN_ALTERNATE"))
+        settings.connection.token = token
+        logger.info("tokens_reloaded")

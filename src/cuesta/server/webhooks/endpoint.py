@@ -37,7 +37,7 @@ class WebhookEndpoint:
         self._dialect = dialect
         self._ranch_prefix = f"{WEBHOOK_PREFIX}{dialect}/"
         self._parse_webhook = load_adapter(dialect).parse_webhook
-        self._tokens = tokens
+        self.tokens = tokens
         self._classifier = classifier
         self._submit_webhook = submit_webhook
         self._outcomes = outcomes
@@ -60,7 +60,7 @@ class WebhookEndpoint:
     def check_head(self, method: bytes, path: str, headers: Mapping[bytes, bytes]) -> HttpError | None:
         if method != b"POST":
             error = HttpError(HTTPStatus.METHOD_NOT_ALLOWED, "method_not_allowed", "a webhook is a POST")
-        elif headers.get(b"authorization", b"") not in self._tokens:
+        elif headers.get(b"authorization", b"") not in self.tokens:
             detail = "expected `Authorization: Bearer WEBHOOK_TOKEN`"
             error = HttpError(HTTPStatus.UNAUTHORIZED, "unauthorized", detail)
         elif not f"{path}/".startswith(self._ranch_prefix):
