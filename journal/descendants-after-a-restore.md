@@ -8,3 +8,6 @@ Found by an independent tester. The script of a dismissed owner could release th
 database came from an earlier backup, and had revoked the creator without knowing the descendant. The restore now revokes that too.
 
 **Test.** `test_ended_token_takes_its_descendants_with_it` in `tests/storage/test_access_after_restores.py`.
+
+**Existing databases.** Such tokens were first thought to be unrecognizable. The access log does show a token that was ended while it was
+suspended, so migration 0151 revokes what it had created.

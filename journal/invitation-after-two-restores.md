@@ -9,3 +9,6 @@ come from an earlier backup. A revocation or an acceptance that only the restore
 Expiring a suspended invitation is intended, since it works only once. `after-restore` now names it, instead of counting it as reinstated.
 
 **Test.** `test_used_invitation_stays_unusable_after_a_second_restore` in `tests/storage/test_access_after_restores.py`.
+
+**Existing databases.** Migration 0151 expires such an invitation if it is still open. An acceptance may have been its first, so it stays.
+The access log shows it as `token_reinstated` followed by `invitation_accepted`.

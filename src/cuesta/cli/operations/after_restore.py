@@ -149,6 +149,9 @@ def _review_tokens(database_url: str) -> bool:
 
 def _review_notifications(database_url: str) -> bool:
     is_complete = _review_destinations(database_url)
+    print(
+        "Only `cuesta restore --replace` keeps the people and destinations that were added after the backup."
+    )
     _print_stopped_destinations(database_url)
     return is_complete
 

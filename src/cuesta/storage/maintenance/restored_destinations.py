@@ -5,7 +5,7 @@ stays where it is, and retains the later events, until the operator reinstates o
 """
 
 import json
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 from cuesta.storage.connection.database import Connection, Database
@@ -14,6 +14,7 @@ from cuesta.storage.maintenance.replaced_rows import IS_UNSUSPENDED, NO_ROWS, Re
 from cuesta.storage.notifications.entitlement import HAS_ACCESS, IS_WITHHELD
 from cuesta.storage.notifications.recipients import add_placeholders, delete_unused_recipients
 
+_KEY_COLUMNS = ["ranch_id", "destination_id"]
 _QUALIFIED_ID = "ranch_id || '/' || destination_id"
 
 
@@ -28,18 +29,30 @@ class StoppedDestination(NamedTuple):
     has_access: bool  # If this is true, its events are withheld. Otherwise they are discarded.
 
 
-async def suspend_unknown_destinations(connection: Connection, replaced: ReplacedRows = NO_ROWS) -> None:
+async def fetch_latest_change_ids(connection: Connection) -> set[tuple[str, str]]:
+    """Return each destination's qualified id, with the id of its latest entry in the access log."""
+    rows = await connection.fetch(
+        """SELECT ranch_id || '/' || subject, max(entry_id) FROM access_log
+        WHERE starts_with(action, 'destination_') GROUP BY 1"""
+    )
+    return {(row[0], row[1]) for row in rows}
+
+
+async def suspend_unknown_destinations(
+    connection: Connection, replaced: ReplacedRows = NO_ROWS, changed_ids: Collection[str] = ()
+) -> None:
+    """`changed_ids` names those whose `replaced` row is the later one, even if it is suspended."""
     # The rows of release 0.2.0, which have no person, lack the event types that later migrations add.
     rows = json.loads(replaced.content)
     for row in rows:
         if "person_id" not in row:
             del row["event_types"]
+    later_rows = [row for row in rows if f"{row['ranch_id']}/{row['destination_id']}" in changed_ids]
+    await ReplacedRows(json.dumps(later_rows)).merge_into_table(connection, "destinations", _KEY_COLUMNS)
     replaced = replaced._replace(content=json.dumps(rows))
     await connection.execute(
         f"UPDATE destinations SET is_suspended = true WHERE url IS NOT NULL AND {_QUALIFIED_ID} <> ALL ($1)",
-        await replaced.merge_into_table(
-            connection, "destinations", ["ranch_id", "destination_id"], IS_UNSUSPENDED
-        ),
+        await replaced.merge_into_table(connection, "destinations", _KEY_COLUMNS, IS_UNSUSPENDED),
     )
     await delete_unused_recipients(connection)
     await add_placeholders(connection)

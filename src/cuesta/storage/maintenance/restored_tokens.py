@@ -16,6 +16,14 @@ from cuesta.storage.people.tokens import TOKEN_COLUMNS, TokenRecord, lock_tokens
 # The replaced database can come from an earlier backup, and lack this one's revocation or acceptance.
 _IS_REPLACED_ROW_CURRENT = f"""{IS_UNSUSPENDED} AND (restored.revoked_at IS NULL OR restored.is_suspended)
     AND (restored.token_hash IS NULL OR replaced.token_hash IS NOT NULL OR replaced.revoked_at IS NOT NULL)"""
+# Either database can have the later role. The access log has the entries of both.
+_APPLY_LATEST_ROLES = """
+    UPDATE tokens t SET role = latest.role FROM (
+        SELECT DISTINCT ON (person_id) person_id, details ->> 'role' AS role
+        FROM access_log JOIN tokens ON token_id::text = details ->> 'token_id'
+        WHERE action = 'role_changed' ORDER BY person_id, entry_id DESC
+    ) AS latest WHERE t.person_id = latest.person_id AND t.role <> latest.role
+"""
 
 
 class SuspendedToken(NamedTuple):
@@ -36,6 +44,7 @@ async def suspend_unknown_tokens(connection: Connection, replaced: ReplacedRows 
         unrevoked_ids.difference(known_ids),
         await list_exposed_token_ids(connection, revoked_ids),
     )
+    await connection.execute(_APPLY_LATEST_ROLES)
 
 
 async def list_suspended_tokens(database: Database) -> list[SuspendedToken]:
