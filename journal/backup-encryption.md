@@ -57,3 +57,15 @@ writes its first half with the real Barman.
 Its objects were first left to expire, which kept collar keys readable for 31 days after the upgrade. The primary now encrypts
 each of them without decompressing it. Uploading directly to the final name was rejected: a download that ends early would leave
 a valid but truncated object, which a restore prefers. The upload goes to a staging name, and the bucket copies it.
+
+## Two limits that were examined again
+
+Neither loses confirmed data, breaks a promise or is open under the default settings, so both stay.
+
+**The recovery key cannot be rotated.** It is stored only beside the fleet key, or in a file of the database's own account. Whoever reads
+it there has the derived collar keys or the live data already, and a new recovery key would revoke neither. Later backups also need the
+bucket's credentials, which can be replaced. A second key would add a way to lose every backup.
+
+**A restore does not authenticate its source.** A forgery needs write access to the bucket or to the operator's files, which already
+suffices to destroy the backups. Refusing unsigned data would refuse the backups of all three earlier releases, and accepting them
+would leave a signature without effect.
