@@ -31,9 +31,41 @@ Requiring continued counters after every ambiguous report, as in the second row,
 
 **Cost.** After a restore without the former database, returns show one report later, for 30 times the lost period. More undecidable cases raise a further event.
 
-**What remains** has expected failures in `tests/storage/test_report_order.py` and in the property test.
+## The second attempt: a cost for each explanation
 
-- The two unsafe runs among the fresh seeds, 100085 and 102235.
-- A late return. An escaped report and then an inside report of an unknown session are a rejoin and a return, or a replay during the escape. The alarm stays until the collar answers.
-- A further event. Escaped reports 1 and 3 around a crash leave the same database whether report 2 was a lost escape or an accepted return. The farmer is told again.
-- A merge. Misplaced reports can still join another escape. The animal is shown as escaped, and the proof is uncertain. Not all of these are undecidable.
+Those patches had made further events more common, and two fresh runs were still unsafe. Each special case for one fault misplaced the reports of
+another: a delayed report from before a reset "fitted nowhere", went to the end of the log, and divided the escape there.
+
+`domain/report_placement.py` replaces them. For each gap in the log it adds up the faults that the report needs to be there, and takes the cheapest.
+The costs are first guesses, and were not fitted. Safety does not rest on them, because an ambiguous escaped report still needs a proven successor.
+Two kinds of evidence are new. Timestamps of equal age show a wrong clock and no delay. A collar reports at least every 6 minutes, so the
+counters that it needed since a crash or a restore cannot be those of a forgotten return.
+
+With all faults, 1,825 of 4,000 runs now have a further event (46%, from 64%), and 277 a merge. With counter resets alone, 1 of 400 has one (from 21%).
+
+Wrong guesses:
+
+- Letting counters alone place a report was far worse (41 merges in 300 runs, and 6 wrong final states). After two resets every counter fits
+  somewhere, and each misplaced report attracted its successors. A time now needs a known clock offset, or near counters on both sides.
+- Letting any report continue an escape whose last report was live raised merges from 4.6% to 9.5% of the runs.
+- The property test gave the log all reports, while the database loads only the last hour. With that window it found
+  [a further bug](repeated-report-ended-escape.md), and it now always uses it.
+
+## What remains
+
+`tests/storage/test_undecidable_order.py` has two histories for each kind, and checks that the answer is safe for both.
+
+| Kind | The histories | The answer |
+|---|---|---|
+| A late return | An inside report after a rejoin, a reset or a restore is live, or a replay. | The alarm stays until the collar answers a challenge. |
+| A late end | The animal returned at the first such report, or at the answer. | The later end, with `is_uncertain` |
+| A further event | A counter between two escaped reports was lost on the radio, or was a return that a crash or a restore lost. | Two events |
+| A further event | An escaped report with a low counter is from a reset, or is the replay of a report that a restore lost. | An event and the alarm |
+| A merge | The same report, during an escape | One escape, with `is_uncertain`. The lost one had its event before the restore. |
+
+Two kinds have no answer that is safe for both and still exact without faults. If a replay or a reset continues the counters of an escape, the
+webhooks are those of one ordinary escape, which has one event; the animal is shown as escaped. And if a reset and a clock step together fill a gap
+in the log, the webhook is that of an ordinary delay; the event has `has_returned`, and the collar's next report raises the alarm.
+The estimate can also simply be wrong where several faults meet. Two such merges remain as expected failures of the property test.
+
+`python -m tests.reconciler.escape_search` repeats the search.

@@ -1,12 +1,14 @@
 """Sends one collar's reports through a faulty network to a reconciler, and keeps their log in memory."""
 
 from copy import deepcopy
+from itertools import groupby
 from random import Random
 from typing import NamedTuple
 
 from msgspec import structs
 
 from cuesta.domain.escapes import ContainmentLog
+from cuesta.domain.report_placement import get_earliest_time
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.report import decode_report
 from tests.reconciler.harness import Ranch
@@ -64,13 +66,27 @@ class Store:
             each.digest: each for each in reversed(contact.inside_reports + contact.containment_reports)
         }
         new_reports = [each for digest, each in reports.items() if digest not in self.reports]
-        log = ContainmentLog(self.escapes.values(), self.reports.values())
+        if not new_reports:
+            return
+        stored_escapes, stored_reports = self._load_history(new_reports)
+        log = ContainmentLog(stored_escapes, stored_reports)
         self.reports |= {each.digest: each for each in log.add_reports(new_reports)}
         escapes = log.list_escapes()
-        assert self.escapes.keys() <= {each.incident_id for each in escapes}
+        assert {each.incident_id for each in stored_escapes} <= {each.incident_id for each in escapes}
         for escape in escapes:
             escape.incident_id = escape.incident_id or str(len(self.escapes))
             self.escapes[escape.incident_id] = escape
+
+    def _load_history(self, new_reports):
+        """Return only the end of the log, as `record_escapes` loads it."""
+        unproven_times = (each.unproven_since for each in self.escapes.values())
+        start_time = min([*map(get_earliest_time, new_reports), *filter(None, unproven_times)])
+        times = (each.reported_at for each in self.reports.values())
+        since = max((each for each in times if each < start_time), default=start_time)
+        return (
+            [each for each in self.escapes.values() if each.ended_at is None or each.ended_at >= since],
+            [each for each in self.reports.values() if each.reported_at >= since],
+        )
 
 
 class EscapeWorld:
@@ -220,6 +236,17 @@ class EscapeWorld:
 
     def list_accepted_reports(self):
         return sorted(map(self.sent_reports.get, self._list_known_positions()))
+
+    def list_unannounced_escapes(self):
+        """Return the reports of each escape that starts no stored one, and had no event before a restore."""
+        first_reports = {self.sent_reports[each.first.position] for each in self.store.escapes.values()}
+        lost_run_numbers = {self.sent_reports[each].run_number for each in self._lost_positions}
+        runs = groupby(self.list_accepted_reports(), key=lambda each: each.is_escaped)
+        return [
+            reports
+            for reports in (list(run) for is_escaped, run in runs if is_escaped)
+            if not any(each in first_reports or each.run_number in lost_run_numbers for each in reports)
+        ]
 
     def find_escape(self, sent_report):
         """Return the stored escape that holds the escaped `sent_report`."""

@@ -7,7 +7,24 @@ import pytest
 from tests.reconciler.escape_world import FAULTS, EscapeWorld
 
 SEED_COUNT = 25
-RARE_SEEDS = (250, 515, 736, 1585, 1594, 2004, 2924, 3080, 3133, 4123, 4707)
+RARE_SEEDS = (
+    250,
+    515,
+    736,
+    1585,
+    1594,
+    2004,
+    2924,
+    3080,
+    3133,
+    4123,
+    4707,
+    100085,
+    101389,
+    102235,
+    102400,
+    102820,
+)
 DECIDABLE_FAULTS = ("loss", "delay", "duplicate", "rejoin")
 
 
@@ -59,26 +76,26 @@ def test_a_fault_neither_merges_nor_hides_escapes_and_a_further_one_is_uncertain
             assert any(each.is_uncertain for each in escapes), seed
 
 
-@pytest.mark.parametrize(
-    "seeds",
-    [
-        (*range(SEED_COUNT), *RARE_SEEDS),
-        pytest.param(
-            [100085], marks=pytest.mark.xfail(strict=True, reason="An escape is hidden for a time.")
-        ),
-        pytest.param([102235], marks=pytest.mark.xfail(strict=True, reason="A wrong end is not uncertain.")),
-    ],
-)
-def test_all_faults_together_hide_no_escape_and_every_error_is_uncertain(seeds):
-    for seed, world in run_worlds(FAULTS, seeds):
+def test_all_faults_together_hide_no_escape_and_every_error_is_uncertain():
+    for seed, world in run_worlds(FAULTS, (*range(SEED_COUNT), *RARE_SEEDS)):
         assert all(world.find_escape(each) for each in world.list_accepted_reports() if each.is_escaped)
         assert (world.hidden_escapes, world.store.is_escaped) == ([], world.is_escaped), seed
         for _, escapes in list_errors(world):
             assert any(each.is_uncertain for each in escapes), seed
 
 
-@pytest.mark.xfail(strict=True, reason="A misplaced report can join another escape, which is then uncertain.")
-@pytest.mark.parametrize("seed", [7, 12, 34])
+@pytest.mark.parametrize("seed", [8, 9, 11, 23, 28])
+def test_counter_resets_divide_no_escape(seed):
+    [(_, world)] = run_worlds(("loss", "delay", "duplicate", "reset"), [seed])
+    assert "divided" not in dict(list_errors(world))
+
+
+JOINS_OTHER_ESCAPE = pytest.mark.xfail(
+    strict=True, reason="A replay of a report that a restore has lost can join another escape."
+)
+
+
+@pytest.mark.parametrize("seed", [7, *(pytest.param(each, marks=JOINS_OTHER_ESCAPE) for each in (12, 34))])
 def test_all_faults_together_merge_no_escapes(seed):
     [(_, world)] = run_worlds(FAULTS, [seed])
     assert "merged" not in dict(list_errors(world))

@@ -81,18 +81,34 @@ async def test_a_slow_server_clock_hides_no_lost_fence(collar):
     assert not (await collar.get_status()).has_due_fence
 
 
-@pytest.mark.xfail(strict=True, reason="The webhooks equal those of a replay during the escape.")
-async def test_a_return_after_a_rejoin_shows_at_once(collar):
+async def test_a_repeated_report_does_not_change_the_end_of_an_escape(collar):
+    escaped_uplink = await collar.deliver_uplink(collar.build_uplink("escaped"))
+    collar.session_id, collar.frame_counter = "rejoined", 0
+    await collar.send_reports("escaped")
+    return_uplink, _ = await collar.send_reports(count=2)
+    expected = await collar.list_incidents()
+    await collar.deliver_uplink(escaped_uplink)
+    assert await collar.list_incidents() == expected
+    await collar.prove_return()
+    [escape] = await collar.list_incidents()
+    assert escape.ended_at == return_uplink.received_at
+
+
+async def test_a_rejoin_during_a_long_escape_does_not_delay_its_end(collar):
     await collar.send_reports("escaped")
     collar.session_id = "rejoined"
+    await collar.send_reports("escaped", count=5, after_s=300)
     await collar.send_reports()
     assert await collar.get_escape_state() == ("contained", 1)
 
 
-@pytest.mark.xfail(strict=True, reason="The database equals that of a return which the crash has lost.")
-async def test_an_escape_with_a_late_and_a_lost_report_has_one_event_after_a_crash(collar):
-    late_uplink, _ = collar.build_uplink("escaped"), collar.build_uplink("escaped")
-    await collar.start_node()
-    await collar.send_reports("escaped")
+async def test_the_reports_since_a_crash_explain_a_gap_in_an_escape(collar):
+    late_uplink = collar.build_uplink("escaped")
+    collar.ranch.now += 30
+    collar.reconciler.remove_collar(COW_1)
+    collar.reconciler.owned_since = collar.ranch.now
+    await collar.load_record()
     await collar.deliver_uplink(late_uplink)
+    collar.build_uplink("escaped", after_s=270)
+    await collar.send_reports("escaped", after_s=300)
     assert await collar.get_escape_state() == ("escaped", 1)

@@ -10,27 +10,27 @@ import math
 from bisect import insort
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
-from itertools import pairwise
 from operator import attrgetter
-
-from msgspec import structs
 
 from cuesta.domain.report_order import (
     MAX_PROVEN_FRAME_GAP,
     MAX_WEBHOOK_DELAY_S,
     MAX_WEBHOOK_LATENCY_S,
-    find_sequence_start,
     fits_between,
     get_frame_gap,
+    have_equal_ages,
     is_ambiguous,
     is_in_sequence,
+    is_near_successor,
     is_ordered,
     is_proven_later,
     is_successor,
 )
+from cuesta.domain.report_placement import find_predecessor, place_report
 from cuesta.protocol.fence import Point
 from cuesta.protocol.records import Arrival, ContainmentReport
 
+_MAX_REPORT_INTERVAL_S = 360.0  # This is the idle interval, its jitter and a margin.
 _get_sort_key = attrgetter("reported_at", "frame_counter", "digest")
 
 
@@ -44,26 +44,46 @@ class Escape:
     ended_at: float | None = None
     incident_id: str | None = None  # This is None until the escape is stored.
     is_uncertain: bool = False  # It can have had other times or a return, or be a part of an adjacent escape.
+    # While it is in progress, the log is needed from this time on, to find its reports without a successor.
+    unproven_since: float | None = None
 
     def may_end_before(self, report: ContainmentReport) -> bool:
         """Return whether the backend can have accepted and forgotten a return between `last` and `report`."""
-        was_unknown = self.first.may_precede_lost_return and self.last.may_precede_lost_return
+        may_be_overtaken = not have_equal_ages(self.last, report)
+        was_unknown = all(
+            each.may_precede_lost_return or (may_be_overtaken and each.reported_at < each.returns_known_since)
+            for each in (self.first, self.last)
+        )
         return was_unknown and get_frame_gap(self.last, report) != 1
+
+    def is_known_until(self, report: ContainmentReport) -> bool:
+        """Return whether the log certainly has every accepted report between `last` and `report`."""
+        last = self.last
+        may_be_restamped = last.may_be_lost_report and last.arrival is Arrival.OLD
+        if may_be_restamped and get_frame_gap(last, report) != 1:
+            return False
+        return is_in_sequence(last, report) and not self.may_end_before(report)
 
     def is_continued_by(self, report: ContainmentReport) -> bool:
         """Return whether the escaped `report`, which follows `last` in the log, belongs to this escape."""
-        estimated_arrivals = {each.arrival for each in (self.last, report) if each.is_time_estimated}
-        # If the highest counters continue, the unordered reports were old ones and no counter reset.
-        were_old = (
-            self.first.arrival is self.last.arrival is Arrival.UNORDERED
-            and report.arrival is Arrival.HIGHEST
-            and report.session == self.last.session
-        )
-        if were_old or Arrival.UNORDERED in estimated_arrivals or self.may_end_before(report):
-            return get_frame_gap(self.last, report) == 1
-        if estimated_arrivals & {Arrival.OLD, Arrival.LATEST}:
-            return 0 < get_frame_gap(self.last, report) <= MAX_PROVEN_FRAME_GAP
-        return self.last.arrival is not Arrival.LATEST or is_successor(self.last, report)
+        last = self.last
+        # If the highest counters continue, the reports before were old ones and no counter reset.
+        were_old = is_ambiguous(self.first) and is_ambiguous(last) and report.arrival is Arrival.HIGHEST
+        max_gap = 1 if self.first.arrival is last.arrival is Arrival.UNORDERED else MAX_PROVEN_FRAME_GAP
+        if were_old and get_frame_gap(last, report) > max_gap:
+            return False
+        if self.may_end_before(report):
+            # No return was forgotten if the collar needed all missing counters for its reports since then.
+            known_since = max(last.returns_known_since, report.returns_known_since)
+            min_report_count = _count_min_reports(known_since, report.reported_at)
+            is_known = known_since > last.reported_at or last.may_be_lost_report
+            return is_known and 0 < get_frame_gap(last, report) <= min_report_count + 1
+        if any(each.is_time_estimated for each in (last, report)):
+            return is_near_successor(last, report)
+        if last is self.first and last.arrival is Arrival.UNORDERED and last.session != report.session:
+            return False
+        is_restart = report.frame_counter <= MAX_PROVEN_FRAME_GAP and not is_ambiguous(last)
+        return is_successor(last, report) or not last.may_be_lost_report or is_restart
 
     def may_include(self, report: ContainmentReport) -> bool:
         """Return whether the collar can have sent `report`, whose order is unknown, during this escape."""
@@ -103,52 +123,10 @@ class ContainmentLog:
     def add_reports(self, reports: Iterable[ContainmentReport]) -> list[ContainmentReport]:
         """Add `reports`, which must be new. Return them with the times that they have in the log."""
         added_reports = []
-        for report in sorted(reports, key=lambda each: (_is_movable(each), -each.reported_at)):
-            added_reports.append(self._correct_time(report) if _is_movable(report) else report)
+        for report in sorted(reports, key=lambda each: each.arrived_at):
+            added_reports.append(place_report(self._reports, report))
             insort(self._reports, added_reports[-1], key=_get_sort_key)
         return added_reports
-
-    def _correct_time(self, report: ContainmentReport) -> ContainmentReport:
-        """Move `report` to where its frame counter and timestamp fit, or else to the time of its arrival."""
-        anchors = [each for each in self._reports if each.is_escaped or each.arrival is not Arrival.UNORDERED]
-        is_old = report.arrival is Arrival.OLD
-        is_restamped = is_old and report.is_time_estimated
-        is_recent = report.arrived_at - report.reported_at < MAX_WEBHOOK_DELAY_S
-        may_continue_reset = any(
-            is_ambiguous(each) and is_successor(each, report) and each.reported_at > report.reported_at
-            for each in self._reports
-        )
-        candidates = []
-        for before, after in pairwise([None, *anchors, None]):
-            neighbours = list(filter(None, (before, after)))
-            min_time = math.nextafter(before.reported_at, math.inf) if before else 0
-            max_time = math.nextafter(after.reported_at, 0) if after else math.inf
-            time = min(max(report.reported_at, min_time), max_time)
-            is_in_order = not is_restamped and is_ordered(before, report, after)
-            # A counter reset with a clock step also gives a lower counter and an earlier timestamp.
-            fills_gap = (
-                is_successor(before, report) and is_successor(report, after) and not may_continue_reset
-            )
-            is_confirmed = is_old or (is_in_order and is_recent and (fills_gap or not report.is_escaped))
-            arrival = Arrival.OLD if is_confirmed else Arrival.LATE
-            # The clock can have stepped just before `report`. It stays ambiguous, so it hides no escape.
-            follows_step = (
-                report.is_escaped and not is_old and fills_gap and after and is_in_sequence(report, after)
-            )
-            is_plausible = (is_in_order or follows_step) and (is_old or is_recent)
-            if is_plausible and time == report.reported_at and report.arrival is not Arrival.UNORDERED:
-                return structs.replace(report, arrival=arrival)
-            fits_counters = (is_old or not report.is_escaped) and fits_between(before, report, after)
-            if (is_in_order or fits_counters) and (is_old or (before and after)):
-                distance = min(abs(get_frame_gap(report, each)) or math.inf for each in neighbours)
-                candidates.append((not is_in_order, distance, time, arrival))
-        if not candidates:
-            time = report.reported_at if is_old else max(report.reported_at, report.arrived_at)
-            return structs.replace(
-                report, reported_at=time, arrival=Arrival.UNORDERED, is_time_estimated=True
-            )
-        is_estimated, _, time, arrival = min(candidates)
-        return structs.replace(report, reported_at=time, arrival=arrival, is_time_estimated=is_estimated)
 
     def list_escapes(self) -> list[Escape]:
         """Return the escapes in order. Only the last can be in progress. A new one has no `incident_id`."""
@@ -156,10 +134,17 @@ class ContainmentLog:
         current: Escape | None = None
         possible_returns: list[ContainmentReport] = []
         possibly_newest: list[ContainmentReport] = []  # These escaped reports have no proven successor.
-        for report in self._reports:
-            live_since = find_sequence_start([*possible_returns, report])
+        live_since = 0.0  # The reports have been in sequence since this arrival time.
+        for previous, report in zip([None, *self._reports], self._reports, strict=False):
+            if not (
+                previous and is_in_sequence(previous, report) and previous.is_escaped == report.is_escaped
+            ):
+                live_since = report.arrived_at
             possibly_newest = [
-                each for each in possibly_newest if not is_proven_later(each, report, live_since)
+                each
+                for each in possibly_newest
+                if not is_proven_later(each, report, live_since)
+                and (each is escapes[-1].last or _is_recent(each, report.arrived_at))
             ]
             if not report.is_escaped and (
                 possibly_newest or (current and not self._can_end(report, current, possible_returns))
@@ -189,6 +174,10 @@ class ContainmentLog:
                     may_continue_previous = bool(escapes) and escapes[-1].end is None
                     escapes.append(current := Escape(report, report, is_uncertain=may_continue_previous))
                 self._add_member(report, current)
+        if current:
+            now = max(each.arrived_at for each in self._reports)
+            times = (each.reported_at for each in possibly_newest if _is_recent(each, now))
+            current.unproven_since = min(times, default=None)
         for escape in escapes:
             escape.is_uncertain |= self._is_uncertain(escape)
         return escapes
@@ -207,7 +196,7 @@ class ContainmentLog:
             step_s = end.timestamp - escape.last.timestamp - (end.reported_at - escape.last.reported_at)
             max_gap = MAX_PROVEN_FRAME_GAP if abs(step_s) <= MAX_WEBHOOK_LATENCY_S else 1
             is_near = get_frame_gap(escape.last, end) <= max_gap
-            if escape.may_end_before(end) or not (is_near and is_in_sequence(escape.last, end)):
+            if not (is_near and escape.is_known_until(end)):
                 return True
         elif escape.ended_at is not None:
             return True
@@ -225,10 +214,18 @@ class ContainmentLog:
             return True
         stored = self._escapes_by_digest.get(report.digest)
         starts_other = stored and stored.first == report and escape.incident_id
-        return not starts_other and escape.is_continued_by(report)
+        if starts_other:
+            return False
+        # If an earlier sequence continues, the ambiguous reports since were replays.
+        if is_ambiguous(escape.last) and not is_near_successor(escape.last, report):
+            predecessor = find_predecessor(self._reports[: self._reports.index(report)], report)
+            if predecessor is not escape.last:
+                return predecessor.is_escaped and _get_sort_key(predecessor) >= _get_sort_key(escape.first)
+        return escape.is_continued_by(report)
 
     def _add_member(self, report: ContainmentReport, escape: Escape) -> None:
-        escape.is_uncertain |= report is not escape.first and not is_in_sequence(escape.last, report)
+        if report is not escape.first:
+            escape.is_uncertain |= not escape.is_known_until(report)
         escape.last = report
         escape.position = escape.position or report.position
         if (stored := self._escapes_by_digest.get(report.digest)) and stored.first == report:
@@ -237,9 +234,13 @@ class ContainmentLog:
             escape.is_uncertain |= stored.is_uncertain  # The cause can precede the loaded reports.
 
 
-def _is_movable(report: ContainmentReport) -> bool:
-    is_undated = report.arrival is Arrival.UNORDERED and report.is_time_estimated
-    return is_undated or report.arrival in (Arrival.OLD, Arrival.LATE)
+def _is_recent(report: ContainmentReport, now: float) -> bool:
+    return now - report.arrived_at <= MAX_WEBHOOK_DELAY_S
+
+
+def _count_min_reports(start_time: float, end_time: float) -> float:
+    """Return how many reports a running collar sends at least between these times."""
+    return (end_time - start_time) // _MAX_REPORT_INTERVAL_S
 
 
 def _is_probable_return(last: ContainmentReport, inside: ContainmentReport, after: ContainmentReport) -> bool:
@@ -265,4 +266,13 @@ def _may_separate(last: ContainmentReport, inside: ContainmentReport, after: Con
     if fits_between(last, inside, after):
         return True
     repeats_counter = (inside.session, inside.frame_counter) == (last.session, last.frame_counter)
-    return repeats_counter or inside.arrival is Arrival.HIGHEST or is_ambiguous(last) or is_ambiguous(after)
+    if repeats_counter or inside.arrival is Arrival.HIGHEST:
+        return True
+    if not (is_ambiguous(last) or is_ambiguous(after)):
+        is_complete = get_frame_gap(last, after) >= _count_min_reports(last.reported_at, after.reported_at)
+        return not is_successor(last, after) or (is_near_successor(inside, after) and not is_complete)
+    return (
+        is_near_successor(last, inside)
+        or is_near_successor(inside, after)
+        or not is_near_successor(last, after)
+    )

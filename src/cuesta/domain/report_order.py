@@ -25,6 +25,12 @@ def is_in_sequence(earlier: ContainmentReport, later: ContainmentReport) -> bool
     return get_frame_gap(earlier, later) > 0 and later.timestamp >= earlier.timestamp
 
 
+def have_equal_ages(first: ContainmentReport, second: ContainmentReport) -> bool:
+    """Return whether the timestamps were equally old on arrival, as those of a wrong clock are."""
+    drift_s = second.arrived_at - first.arrived_at - (second.timestamp - first.timestamp)
+    return abs(drift_s) <= MAX_WEBHOOK_LATENCY_S
+
+
 def is_ordered(
     before: ContainmentReport | None, report: ContainmentReport, after: ContainmentReport | None
 ) -> bool:
@@ -37,14 +43,6 @@ def is_ordered(
         else first.timestamp < second.timestamp
         for first, second in pairwise(filter(None, (before, report, after)))
     )
-
-
-def find_sequence_start(reports: list[ContainmentReport]) -> float:
-    """Return the arrival time from which the last of `reports` are in sequence without an interruption."""
-    for later, earlier in pairwise(reversed(reports)):
-        if not is_in_sequence(earlier, later):
-            return later.arrived_at
-    return reports[0].arrived_at
 
 
 def is_proven_later(escaped: ContainmentReport, report: ContainmentReport, live_since: float) -> bool:
@@ -69,10 +67,16 @@ def get_frame_gap(earlier: ContainmentReport, later: ContainmentReport) -> int:
     return later.frame_counter - earlier.frame_counter if later.session == earlier.session else 0
 
 
-def is_successor(earlier: ContainmentReport | None, later: ContainmentReport | None) -> bool:
+def is_successor(
+    earlier: ContainmentReport | None, later: ContainmentReport | None, max_gap: int = MAX_FRAME_GAP
+) -> bool:
     if earlier is None or later is None:
         return False
-    return 0 < get_frame_gap(earlier, later) <= MAX_FRAME_GAP and later.version >= earlier.version
+    return 0 < get_frame_gap(earlier, later) <= max_gap and later.version >= earlier.version
+
+
+def is_near_successor(earlier: ContainmentReport | None, later: ContainmentReport | None) -> bool:
+    return is_successor(earlier, later, MAX_PROVEN_FRAME_GAP)
 
 
 def _count_restarts(*reports: ContainmentReport | None) -> int:

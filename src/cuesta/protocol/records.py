@@ -124,13 +124,14 @@ class ContainmentReport(Struct, frozen=True, gc=False, array_like=True):
     containment: Containment
     position: Point | None
     arrival: Arrival = Arrival.HIGHEST
-    # An inside report after this one can have been accepted earlier, and have been forgotten since.
+    # A restore can have lost an inside report after this one.
     may_precede_lost_return: bool = False
     timestamp: float = 0.0  # This time is on the network server's clock.
     arrived_at: float = 0.0
     is_answer: bool = False  # It answers a challenge, so it follows each escaped report that arrived earlier.
     may_be_lost_report: bool = False  # It can be a replay of a report that a restore has lost.
     fence_fingerprint: int | None = None  # This is None if the fence of `version` was unknown.
+    returns_known_since: float = 0.0  # The backend can have accepted and forgotten earlier inside reports.
 
     @property
     def is_escaped(self) -> bool:

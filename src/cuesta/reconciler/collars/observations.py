@@ -1,5 +1,7 @@
 """What a collar has reported about its animal: its position, its containment and each escape."""
 
+from math import inf
+
 from msgspec import Struct
 
 from cuesta.protocol.fence import Point
@@ -24,8 +26,11 @@ class Observation(Struct, gc=False):
     # These are the arrival time and the frame counter of the first report that this node has accepted.
     first_arrived_at: float = 0.0
     first_frame_counter: int = 0
+    live_since: float = inf  # This is the time of the first answer to a challenge after a restore.
     delay_s: float = 0.0  # This is the time from the latest report's timestamp to the arrival of its webhook.
     unsaved_reports: tuple[ContainmentReport, ...] = ()
+    # This is the digest of an inside report that can end an escape which another node has committed.
+    unchecked_return: int | None = None
     unenforced_version: int = 0  # This version's first `NOT_ENTERED` report has become a possible return.
     # The frame counters cannot end the escape in progress, so an inside report gets a challenge.
     needs_challenge: bool = False

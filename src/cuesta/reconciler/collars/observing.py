@@ -34,6 +34,8 @@ def observe_latest_report(collar: CollarState, uplink: Uplink, report: Report, n
     if not observation.first_arrived_at:
         observation.first_arrived_at = now
         observation.first_frame_counter = uplink.frame_counter
+    if order.lost_frame_count and observation.live_since == math.inf and has_proven_liveness(collar):
+        observation.live_since = order.reported_at
     earliest_time = timestamp if timestamp < now else now
     delay_s = now - earliest_time
     # The timestamps of a wrong clock all have the same delay. An old duplicate has its own.
@@ -114,7 +116,8 @@ def _log_report(
         build_containment_report(uplink, active, position, arrival, now),
         is_time_estimated=has_other_time and arrival is not Arrival.HIGHEST,
         reported_at=reported_at,
-        may_precede_lost_return=_may_precede_lost_return(collar, uplink, reported_at, now),
+        may_precede_lost_return=_may_be_lost_replay(collar, reported_at, now),
+        returns_known_since=_find_known_returns_start(collar, uplink, now),
         is_answer=arrival in (Arrival.HIGHEST, Arrival.LATEST) and has_proven_liveness(collar),
         may_be_lost_report=order.may_be_lost_uplink,
         fence_fingerprint=fence.fingerprint if fence else None,
@@ -130,29 +133,37 @@ def _log_report(
         if report.version == observation.unenforced_version:
             return
         observation.unenforced_version = report.version
-    elif arrival in (Arrival.HIGHEST, Arrival.LATEST):
-        order.next_return_at = int(now + MAX_WEBHOOK_DELAY_S)
+    else:
+        is_latest = arrival in (Arrival.HIGHEST, Arrival.LATEST)
+        if not (is_latest and order.next_return_at):  # Another node can have handled the report before it.
+            observation.unchecked_return = report.digest
+        if is_latest:
+            order.next_return_at = int(now + MAX_WEBHOOK_DELAY_S)
     reports = {each.digest: each for each in (report, *order.possible_returns)}.values()
     recent_reports = [each for each in reports if each.reported_at > now - MAX_WEBHOOK_DELAY_S]
     recent_reports.sort(key=lambda each: each.reported_at)
     order.possible_returns = tuple(recent_reports[-_MAX_POSSIBLE_RETURN_COUNT:])
 
 
-def _may_precede_lost_return(collar: CollarState, uplink: Uplink, reported_at: float, now: float) -> bool:
+def _find_known_returns_start(collar: CollarState, uplink: Uplink, now: float) -> float:
     """A possible return is lost if it expires, if others displace it, or if its node crashes."""
     returns, observation = collar.order.possible_returns, collar.observation
-    is_displaced = len(returns) == _MAX_POSSIBLE_RETURN_COUNT and reported_at < returns[0].reported_at
-    precedes_takeover = (
-        reported_at + _MIN_REPORT_INTERVAL_S < min(collar.owned_since, observation.first_arrived_at or now)
-        and uplink.frame_counter + 1 != observation.first_frame_counter
-    )
-    # A live uplink exposes a replay, but none has had the time to arrive since the restore.
-    may_be_replay = (
+    times = [now - MAX_WEBHOOK_DELAY_S, collar.record.order_lost_at - _MIN_REPORT_INTERVAL_S]
+    if len(returns) == _MAX_POSSIBLE_RETURN_COUNT:
+        times.append(returns[0].reported_at)
+    if uplink.frame_counter + 1 != observation.first_frame_counter:
+        times.append(min(collar.owned_since, observation.first_arrived_at or now) - _MIN_REPORT_INTERVAL_S)
+    return max(times)
+
+
+def _may_be_lost_replay(collar: CollarState, reported_at: float, now: float) -> bool:
+    """Return whether no live uplink is known to have arrived since a restore. One would expose a replay."""
+    return (
         collar.order.may_be_lost_uplink
         and collar.record.order_lost_at > 0
-        and now - observation.first_arrived_at < MIN_RESTART_DURATION_S
+        and reported_at < collar.observation.live_since
+        and now - collar.observation.first_arrived_at < MIN_RESTART_DURATION_S
     )
-    return is_displaced or precedes_takeover or may_be_replay or reported_at < now - MAX_WEBHOOK_DELAY_S
 
 
 def _is_plausible(collar: CollarState, position: Point, active: ActiveSection | None) -> bool:

@@ -64,6 +64,7 @@ class UplinkOrder(Struct, gc=False, array_like=True):
     lost_until: float = 0.0
     lost_frame_count: int = 0  # Restores can have lost this many uplinks.
     max_lost_frame_counter: int = -1  # This is the highest counter that those can have had in this session.
+    malformed_score: int = 0  # `credibility` keeps this measure of doubt about the session key.
 
     @property
     def may_be_lost_uplink(self) -> bool:
@@ -104,8 +105,10 @@ class UplinkOrder(Struct, gc=False, array_like=True):
 
     def choose_next_time(self, timestamp: float, now: float) -> float:
         """Return a time after `reported_at`: the `timestamp` if that is plausible, else `now`."""
-        if self.reported_at < timestamp <= now < timestamp + MAX_WEBHOOK_DELAY_S:
-            return timestamp
+        is_prompt = abs(now - timestamp) <= MAX_WEBHOOK_LATENCY_S
+        for time in (timestamp,) if is_prompt else (timestamp + self.clock_offset_s, timestamp):
+            if self.reported_at < time <= now < time + MAX_WEBHOOK_DELAY_S:
+                return time
         return max(now, self.reported_at + _MIN_TIME_INCREMENT_S)
 
     def accept_uplink(self, uplink: Uplink, now: float) -> int | None:

@@ -8,14 +8,12 @@ from typing import Any
 import msgspec
 
 from cuesta.domain.escapes import ContainmentLog, Escape
+from cuesta.domain.report_placement import get_earliest_time
 from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.records import ContainmentReport
 from cuesta.protocol.report import Containment
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.ranches.event_log import NewEvent
-
-# A late report is compared with the stored reports from this long before its timestamp.
-_HISTORY_DURATION_S = 3600
 
 # Two owners of a ranch can write reports of one collar at once.
 _LOCK_CONTACTS = "SELECT FROM contacts WHERE dev_eui = ANY ($1) ORDER BY dev_eui FOR NO KEY UPDATE"
@@ -36,7 +34,10 @@ _SELECT_HISTORY = """
         WHERE dev_eui = c.dev_eui AND ended_at >= since AND kind = 'escaped' AND escape IS NOT NULL
     ), ARRAY(
         SELECT report FROM containment_reports WHERE dev_eui = c.dev_eui AND reported_at >= since
-    ) FROM unnest($1::text[], $2::float8[]) AS c (dev_eui, start_time), LATERAL (
+    ) FROM unnest($1::text[], $2::float8[]) AS c (dev_eui, earliest_time), LATERAL (
+        SELECT least(earliest_time, min((escape ->> 'unproven_since')::float8)) AS start_time FROM incidents
+        WHERE dev_eui = c.dev_eui AND ended_at = 'Infinity' AND kind = 'escaped'
+    ) AS bound, LATERAL (
         SELECT coalesce(max(reported_at), start_time) AS since FROM containment_reports
         WHERE dev_eui = c.dev_eui AND reported_at < start_time
     ) AS history
@@ -83,10 +84,7 @@ async def record_escapes(
         return set(), []
     await connection.execute(_LOCK_CONTACTS, list(reports))
     new_reports = await _insert_reports(connection, reports)
-    start_times = [
-        min((each.reported_at for each in new_reports[dev_eui]), default=math.inf) - _HISTORY_DURATION_S
-        for dev_eui in reports
-    ]
+    start_times = [min(map(get_earliest_time, new_reports[each]), default=math.inf) for each in reports]
     escapes: dict[str, list[Escape]] = {}
     rows: list[dict[str, Any]] = []
     states = []
@@ -94,6 +92,9 @@ async def record_escapes(
         _SELECT_HISTORY, list(reports), start_times
     ):
         stored_escapes = msgspec.convert(escape_rows, list[Escape])
+        if not new_reports[dev_eui]:
+            escapes[dev_eui] = stored_escapes
+            continue
         stored_reports = msgspec.convert(report_rows, list[ContainmentReport])
         new_digests = {each.digest for each in new_reports[dev_eui]}
         log = ContainmentLog(
@@ -137,6 +138,14 @@ async def poll_escaped_collars(database: Database, ranch_ids: Sequence[str]) -> 
         WHERE ended_at = 'Infinity' AND kind = 'escaped' AND ranch_id = ANY ($1) GROUP BY ranch_id
     """
     return {row[0]: row[1] for row in await database.poll(query, ranch_ids)}
+
+
+async def filter_escaped_collars(database: Database, dev_euis: Sequence[str]) -> set[str]:
+    """Return those of `dev_euis` that have an escape in progress. Unlike a poll, this is never stale."""
+    query = """
+        SELECT dev_eui FROM incidents WHERE ended_at = 'Infinity' AND kind = 'escaped' AND dev_eui = ANY ($1)
+    """
+    return {row["dev_eui"] for row in await database.fetch(query, dev_euis)}
 
 
 async def record_lost_returns(connection: Connection) -> None:
