@@ -92,3 +92,20 @@ async def test_an_escape_that_can_follow_the_retirement_is_uncertain(ranch, back
     await deliver_late_uplinks(ranch, uplink)
     [escape] = await list_escapes(collar)
     assert (escape.started_at, escape.is_uncertain) == (uplink.received_at, is_uncertain)
+
+
+async def test_an_escape_in_a_shrinking_backlog_of_over_an_hour_counts(ranch):
+    collar = await start_collar(ranch, clock_error_s=-7200)
+    await retire_cow(ranch)
+    await deliver_late_uplinks(ranch, collar.build_uplink("escaped", after_s=300), delay_s=-200)
+    [escape] = await list_escapes(collar)
+    assert escape.is_uncertain
+
+
+async def test_an_escape_after_a_step_of_the_clock_is_uncertain(ranch):
+    collar = await start_collar(ranch)
+    await retire_cow(ranch)
+    collar.clock_error_s = -600
+    await deliver_late_uplinks(ranch, collar.build_uplink("escaped"), delay_s=1)
+    [escape] = await list_escapes(collar)
+    assert escape.is_uncertain

@@ -28,6 +28,8 @@ def observe_retired_report(
     # The age of the last contact's timestamp is a delay or a slow clock. An equal age shows the latter.
     earliest_time = uplink.received_at + order.clock_offset_s
     latest_time = earliest_time + (record.last_seen_at - order.reported_at if order.reported_at else 0)
+    if earliest_time > retirement.retired_at:  # The offset can be from a delay of over an hour.
+        earliest_time = min(earliest_time, uplink.received_at)
     sent_at = latest_time if abs(now - latest_time) <= MAX_WEBHOOK_LATENCY_S else earliest_time
     # After its retirement, a collar that leaves its fence is being carried away.
     if earliest_time <= retirement.pruned_until or sent_at > retirement.retired_at:
@@ -36,6 +38,8 @@ def observe_retired_report(
     if order.accept_uplink(uplink, retirement.retired_at) is None:
         observe_earlier_report(collar, uplink, report, retirement.retired_at)
     else:
+        if order.precedes_latest(uplink.received_at):  # The clock has stepped back by an unknown duration.
+            latest_time = now
         observe_latest_report(collar, uplink, report, sent_at)
     entries = list(collar.observation.unsaved_reports)
     if latest_time > retirement.retired_at:
