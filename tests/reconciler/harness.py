@@ -81,6 +81,9 @@ class Ranch:
     def handle_event(self, event):
         """Return the commands, with the last `queue_update` and the time `enqueue_at` of a delayed one."""
         commands = self.reconciler.handle_event(event, self.now, self.is_overloaded) or Commands([], None)
+        if commands.possible_return:  # No other node has an escape.
+            self.reconciler.resolve_possible_return(*commands.possible_return, is_escaped=False)
+            commands = structs.replace(commands, possible_return=None)
         update, enqueue_at = accept_writes(self.reconciler.downlinks, self.now)
         return SimpleNamespace(**structs.asdict(commands), queue_update=update, enqueue_at=enqueue_at)
 

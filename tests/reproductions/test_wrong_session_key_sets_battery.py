@@ -9,7 +9,7 @@ import time
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import select_fields
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 SEED = 1  # One payload of this sequence decodes as a protocol 1 report with a low battery level.
 UPLINK_COUNT = 288  # One day of reports at intervals of 300 s.
@@ -42,6 +42,5 @@ def find_violations(cluster):
         )
 
 
-@mark_open_bug()
 def test_wrong_session_key_sets_battery(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

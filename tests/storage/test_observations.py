@@ -28,7 +28,7 @@ from cuesta.protocol.report import (
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.storage.collars.contacts import write_contacts
-from cuesta.storage.collars.escapes import poll_escaped_collars
+from cuesta.storage.collars.escapes import filter_escaped_collars, poll_escaped_collars
 from cuesta.storage.collars.incidents import fetch_incidents
 from cuesta.storage.collars.periods import update_periods
 from cuesta.storage.collars.registration import retire_collar
@@ -355,14 +355,17 @@ async def test_a_return_ends_an_escape_that_another_owner_has_recorded(collar):
 @pytest.mark.parametrize("has_polled", [False, True])
 async def test_a_return_is_committed_if_another_node_has_recorded_the_escape(collar, has_polled):
     owner = collar.reconciler
-    owner.owned_since = owner.escapes_read_at = collar.ranch.now
     await collar.start_node()
     await collar.send_reports("escaped")
     if has_polled:
         [dev_euis] = (await poll_escaped_collars(collar.ranch.database, [collar.ranch.id])).values()
         owner.record_stored_escapes(dev_euis, collar.ranch.now)
     commands = owner.handle_event(collar.build_uplink(), collar.ranch.now)
-    await write_contacts(collar.ranch.database, [commands.escape_contact])
+    contact = commands.escape_contact
+    if not has_polled:
+        is_escaped = await filter_escaped_collars(collar.ranch.database, [COW_1]) == {COW_1}
+        contact = owner.resolve_possible_return(*commands.possible_return, is_escaped)
+    await write_contacts(collar.ranch.database, [contact])
     assert await collar.get_escape_state() == ("contained", 1)
 
 

@@ -37,6 +37,7 @@ async def build_commands(ranch, dev_eui):
     return MagicMock(
         claims=[await ranch.build_claim(dev_eui)],
         storage_loss=StorageLoss(dev_eui, 9, START),
+        possible_return=None,
         escape_contact=build_contact(dev_eui, START + 1, containment=Containment.ESCAPED),
     )
 

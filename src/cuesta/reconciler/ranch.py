@@ -22,6 +22,7 @@ from cuesta.reconciler.airtime.gateways import GatewayLoad, GatewayTable, RanchG
 from cuesta.reconciler.airtime.other_downlinks import OtherDownlinks
 from cuesta.reconciler.airtime.overdue_uplinks import MAX_UNREAD_AGE_S
 from cuesta.reconciler.collars.challenges import build_liveness_challenge, detect_storage_loss
+from cuesta.reconciler.collars.credibility import filter_latest_report, filter_report
 from cuesta.reconciler.collars.observing import (
     observe_earlier_report,
     observe_latest_report,
@@ -44,8 +45,6 @@ from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.trace import DeliveryTrace, UplinkLog, build_trace
 from cuesta.reconciler.transfers.delivery import Delivery
 
-_OWNER_OVERLAP_S = 5.0  # A former owner can commit its last webhooks this long after a takeover.
-
 
 class Commands(Struct, frozen=True, gc=False):
     """Each write recurs with every uplink, duplicates included, until it is resolved."""
@@ -54,6 +53,8 @@ class Commands(Struct, frozen=True, gc=False):
     storage_loss: StorageLoss | None
     # This contact reports an escape or its end, and must not wait for a batch.
     escape_contact: Contact | None = None
+    # This is the DevEUI and the digest of an inside report. Read whether an escape is in progress.
+    possible_return: tuple[str, int] | None = None
 
 
 class RanchReconciler:
@@ -80,7 +81,6 @@ class RanchReconciler:
         self._encoding = settings.encoding
         self.contacts = UnsavedContacts()
         self.owned_since = inf  # From this time on, no other node has handled the ranch's uplinks.
-        self.escapes_read_at = inf  # Every escape that another node had committed by this time is known.
 
     @property
     def collar_count(self) -> int:
@@ -164,11 +164,26 @@ class RanchReconciler:
 
     def record_stored_escapes(self, dev_euis: Sequence[str], read_at: float) -> None:
         """Record the escapes that were in progress at `read_at`, whichever node has committed them."""
-        self.escapes_read_at = read_at
         for collar in filter(None, map(self._collars.get, dev_euis)):
             if not collar.record.is_escaped:
                 collar.record = structs.replace(collar.record, is_escaped=True)
                 collar.order.escaped_at = read_at  # No earlier answer to a challenge proves a return.
+                for report in collar.order.possible_returns:
+                    collar.observation.add_unsaved_report(report)
+                if collar.uplink_at:
+                    self.contacts.add_urgent_contact(collar)
+
+    def resolve_possible_return(self, dev_eui: str, digest: int, is_escaped: bool) -> Contact | None:
+        """Record whether the database has an escape in progress, and return the contact to commit if so."""
+        collar = self._collars.get(dev_eui)
+        if collar is None:
+            return None
+        if collar.observation.unchecked_return == digest:
+            collar.observation.unchecked_return = None
+        if not is_escaped:
+            return None
+        self.record_stored_escapes([dev_eui], collar.plan_time)
+        return self._build_contact(collar)
 
     def awaits_first_contact(self, dev_eui: str) -> bool:
         """Return whether the collar exists, and none of its contacts is known to be durable."""
@@ -230,7 +245,7 @@ class RanchReconciler:
         received_at = convert_timestamp(uplink.received_at, now)
         collar.plan_time = max(collar.plan_time, now)
         transfer = storage_loss = None
-        previous_returns = collar.order.possible_returns
+        previous_session = collar.order.session
         if collar.order.is_latest(uplink):
             collar.merge_copy(uplink)
             self._dispatcher.answers.record_copy(collar)
@@ -238,13 +253,16 @@ class RanchReconciler:
                 self.other_downlinks.record_copy(uplink, collar.receptions)
         elif (frame_gap := collar.order.accept_uplink(uplink, now)) is not None:
             previous_seen_at = collar.last_seen_at
-            self._apply_new_uplink(collar, uplink, report, now, frame_gap)
+            credible_report = filter_latest_report(
+                collar, uplink, report, collar.order.session != previous_session
+            )
+            self._apply_new_uplink(collar, uplink, credible_report, now, frame_gap)
             delivery = self._dispatcher.backlog.by_collar.get(uplink.dev_eui)
             self.contacts.add_contact(collar, delivery.condition if delivery else None, previous_seen_at)
             self._record_answer(collar, uplink, frame_gap, previous_seen_at)
             transfer = collar.reported_transfer
-        elif report:
-            observe_earlier_report(collar, uplink, report, now)
+        elif report and (credible_report := filter_report(collar, report)):
+            observe_earlier_report(collar, uplink, credible_report, now)
         if report is None:
             return None
         claims = collar.list_claims(uplink, report, received_at)
@@ -252,14 +270,12 @@ class RanchReconciler:
             delivery = self._dispatcher.backlog.by_collar.get(uplink.dev_eui)
             is_ignoring = delivery is not None and delivery.is_ignored
             storage_loss = detect_storage_loss(collar, is_ignoring, transfer, report, received_at)
-        if self.escapes_read_at < self.owned_since + _OWNER_OVERLAP_S:
-            for possible_return in set(collar.order.possible_returns).difference(previous_returns):
-                if possible_return.is_inside:
-                    collar.observation.add_unsaved_report(possible_return)
         contact = None
         if collar.observation.unsaved_reports:
             contact = self._build_contact(collar)
             self.contacts.add_urgent_contact(collar)  # The periodic write repeats a commit that has failed.
+        elif (digest := collar.observation.unchecked_return) is not None:
+            return Commands(claims, storage_loss, possible_return=(uplink.dev_eui, digest))
         return Commands(claims, storage_loss, contact) if claims or storage_loss or contact else None
 
     def _record_answer(
@@ -301,7 +317,9 @@ class RanchReconciler:
         setup = self.groups.apply_report(collar, uplink.queue_address, now) if has_groups else None
         delivery = self._dispatcher.update_delivery(collar, previous_timestamp)
         if challenge := build_liveness_challenge(collar, now):
-            self._dispatcher.offer_idle_payload(collar, uplink, challenge)
+            is_urgent = collar.record.is_escaped
+            if self._dispatcher.offer_idle_payload(collar, uplink, challenge, is_urgent=is_urgent):
+                return
         elif setup and self._dispatcher.offer_idle_payload(collar, uplink, setup):
             self.groups.record_setup(uplink.dev_eui, now)
         if delivery is None:

@@ -9,6 +9,7 @@ from cuesta.lorawan.events import Reception, Uplink
 from cuesta.lorawan.regions import MAX_MAC_COMMAND_BYTES
 from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES
 from cuesta.protocol.fragment import NO_HINT
+from cuesta.protocol.report import TransferState
 from cuesta.reconciler.airtime.gateways import SAMPLE_LIMIT, RanchGateways
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.answers import Answer, Answers
@@ -22,6 +23,8 @@ from cuesta.reconciler.settings import DeliverySettings, SchedulerName
 from cuesta.reconciler.transfers.backlog import Backlog
 from cuesta.reconciler.transfers.delivery import Delivery
 from cuesta.reconciler.transfers.target_selection import select_target
+
+_MIN_WAITING_MOVE_LEAD_S = 3600.0
 
 
 class Dispatcher:
@@ -97,10 +100,16 @@ class Dispatcher:
             return None
         return delivery
 
-    def offer_idle_payload(self, collar: CollarState, uplink: Uplink, payload: bytes) -> bool:
-        """Answer the new `uplink` with `payload` if no fence needs the collar's queue or its gateway."""
+    def offer_idle_payload(
+        self, collar: CollarState, uplink: Uplink, payload: bytes, *, is_urgent: bool = False
+    ) -> bool:
+        """Answer the new `uplink` with `payload` if no fence needs the collar's queue or its gateway.
+
+        A payload that `is_urgent` also uses a busy gateway, and precedes a move that can wait.
+        """
+        delivery = self.backlog.by_collar.get(uplink.dev_eui)
         if (
-            uplink.dev_eui in self.backlog.by_collar
+            (delivery and not (is_urgent and _can_wait(delivery)))
             or collar.is_webhook_late
             or self._tracker.get_queue(uplink.dev_eui).carried_over
         ):
@@ -114,7 +123,7 @@ class Dispatcher:
         is_idle = all(
             route.gateway.is_idle(answer.windows[-1].sub_band, route.start) for route in answer.routes
         )
-        return bool(answer.routes) and is_idle and self.answers.add_downlink(answer, payload)
+        return bool(answer.routes) and (is_idle or is_urgent) and self.answers.add_downlink(answer, payload)
 
     def limit_payload(self, delivery: Delivery, windows: Sequence[Window]) -> None:
         collar = delivery.collar
@@ -186,6 +195,13 @@ class Dispatcher:
         if (gateway := delivery.gateway) and (answer.routes or not gateway.duty_cycle_interval_s.value):
             interval_s = 1 / compute_duty_cycle_rate(self._settings, answer.windows, payload_bytes)
             gateway.duty_cycle_interval_s.add_sample(interval_s, SAMPLE_LIMIT)
+
+
+def _can_wait(delivery: Delivery) -> bool:
+    """Return whether `delivery` is of a distant move, and has no partial transfer that a payload discards."""
+    collar = delivery.collar
+    is_distant = (delivery.assignment.activate_at or 0) > collar.uplink_at + _MIN_WAITING_MOVE_LEAD_S
+    return is_distant and collar.progress.state is not TransferState.RECEIVING
 
 
 def _explain_refusal(answer: Answer, has_airtime: bool) -> WaitingReason:

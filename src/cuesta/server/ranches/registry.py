@@ -291,9 +291,7 @@ class Ranches:
         self.owned_counts = len(owned), sum(ranch.reconciler.collar_count for ranch in owned)
 
     def _create_reconciler(self, ranch_id: str) -> RanchReconciler:
-        reconciler = RanchReconciler(self._settings.delivery, self.gateways[ranch_id])
-        reconciler.escapes_read_at = -inf
-        return reconciler
+        return RanchReconciler(self._settings.delivery, self.gateways[ranch_id])
 
     def _get_or_add(self, ranch_id: str) -> LoadedRanch:
         ranch = self._ranches.get(ranch_id)

@@ -18,6 +18,7 @@ from cuesta.server.runtime.ranch_batching import BATCH_LOCK_TIMEOUT_S, RanchBatc
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.storage.collars.claims import record_claims
 from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.collars.escapes import filter_escaped_collars
 from cuesta.storage.collars.foreign_versions import record_refused_receipts
 from cuesta.storage.collars.repairs import record_storage_loss
 from cuesta.storage.connection.database import Database
@@ -58,6 +59,7 @@ class Receipts:
             lambda: Batcher(self._commit_losses, tasks, commit_interval_s)
         )
         self._escapes = RanchBatcher(self._commit_escapes, tasks, commit_interval_s)
+        self._returns = Batcher(self._check_returns, tasks, commit_interval_s)
         self._refusal_warning = ThrottledWarning("receipt_refused")
 
     def start_commits(self, ranch: LoadedRanch, commands: Commands) -> list[asyncio.Future[Any]]:
@@ -72,9 +74,29 @@ class Receipts:
             losses = self._losses_by_ranch[ranch.ranch_id]
             commits.append(losses.submit((loss.dev_eui, loss.confirmed_version), (ranch, loss)))
         if contact := commands.escape_contact:
-            key = contact.dev_eui, contact.containment_reports
-            commits.append(self._escapes.submit(ranch.ranch_id, key, (ranch, contact)))
+            commits.append(self._submit_escape(ranch, contact))
+        if commands.possible_return:  # The key is unique, because a read in progress can precede the escape.
+            commits.append(self._returns.submit(object(), (ranch, *commands.possible_return)))
         return commits
+
+    def _submit_escape(self, ranch: LoadedRanch, contact: Contact) -> asyncio.Future[bool | None]:
+        key = contact.dev_eui, contact.containment_reports
+        return self._escapes.submit(ranch.ranch_id, key, (ranch, contact))
+
+    async def _check_returns(
+        self, batch: list[tuple[LoadedRanch, str, int]]
+    ) -> Sequence[bool | asyncio.Future[bool | None]]:
+        try:
+            escaped_dev_euis = await filter_escaped_collars(
+                self._database, [dev_eui for _, dev_eui, _ in batch]
+            )
+        except StoreUnavailableError:
+            return ()
+        results: list[bool | asyncio.Future[bool | None]] = []
+        for ranch, dev_eui, digest in batch:
+            contact = ranch.reconciler.resolve_possible_return(dev_eui, digest, dev_eui in escaped_dev_euis)
+            results.append(self._submit_escape(ranch, contact) if contact else True)
+        return results
 
     async def _commit_escapes(self, batch: list[tuple[LoadedRanch, Contact]]) -> Sequence[bool]:
         contacts = [structs.replace(contact, ranch_id=ranch.ranch_id) for ranch, contact in batch]
