@@ -4,6 +4,7 @@ import asyncio
 import json
 import time
 
+import grpc
 import pytest
 from chirpstack_api import api
 from typer.testing import CliRunner
@@ -124,6 +125,19 @@ async def test_chirpstack_check_needs_records_only_if_the_nodes_keep_the_duty_cy
     chirpstack.devices[0].last_seen_at.GetCurrentTime()
     _, findings = await run_command("chirpstack", chirpstack, *SETUP, *options)
     assert list(get_advice(findings)) == ([] if options else ["Device frame logs"])
+
+
+async def test_tts_check_fails_if_the_server_skips_payload_encryption(tts):
+    tts.skips_payload_crypto = True
+    exit_code, findings = await run_command("tts", tts, *SETUP)
+    assert (exit_code, list(get_advice(findings))) == (1, ["Payload encryption"])
+
+
+async def test_chirpstack_check_fails_for_a_read_only_key(chirpstack):
+    chirpstack.add_device("00C0FFEE00000011", {})
+    chirpstack.queue_code = grpc.StatusCode.UNAUTHENTICATED
+    exit_code, findings = await run_command("chirpstack", chirpstack, *SETUP)
+    assert (exit_code, list(get_advice(findings))) == (1, ["API key"])
 
 
 async def test_tts_check_accepts_a_key_with_only_the_traffic_rights(tts):

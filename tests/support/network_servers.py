@@ -28,6 +28,7 @@ class FakeTts:
         self.mac_parameters = {"rx1_delay": 5, "rx2_data_rate_index": 3}
         self.webhook = None
         self.gateways = []
+        self.skips_payload_crypto = False
         self.application_rights = [
             "RIGHT_APPLICATION_DEVICES_READ",
             "RIGHT_APPLICATION_TRAFFIC_READ",
@@ -78,6 +79,7 @@ class FakeTts:
             return (200, self.webhook) if self.webhook else (404, {"message": "entity not found"})
         if content := {
             "/api/v3/applications/collars/rights": {"rights": self.application_rights},
+            "/api/v3/as/applications/collars/link": {"skip_payload_crypto": self.skips_payload_crypto},
             "/api/v3/gateways": {"gateways": self.gateways},
             "/api/v3/gateways/tts-mast": {"name": "Hill mast"},
             "/api/v3/gateways/tts-mast/rights": {"rights": self.gateway_rights},

@@ -1,7 +1,9 @@
 """Manages one ChirpStack application."""
 
 import re
+from contextlib import suppress
 from typing import Any
+from uuid import uuid4
 
 from chirpstack_api import api
 
@@ -10,7 +12,7 @@ from cuesta.integrations.application import PAGE_SIZE, Device
 from cuesta.integrations.chirpstack.api import ChirpStackApi, validate_uuid
 from cuesta.integrations.chirpstack.broker_check import check_gateway_broker
 from cuesta.integrations.chirpstack.records_check import check_records
-from cuesta.integrations.errors import NetworkServerError, NotFoundError
+from cuesta.integrations.errors import NetworkServerError, NotFoundError, PermissionDeniedError
 from cuesta.integrations.findings import Finding
 
 _VERSION_FINDING = Finding(
@@ -66,9 +68,12 @@ class ChirpStackApplication:
             _VERSION_FINDING,
             await check_gateway_broker(self._broker_url),
         ]
-        profile_ids = sorted({device.device_profile_id for device in await self._fetch_devices()})
-        if not profile_ids:
-            results.append(Finding("RX1 delay", "unknown", "no devices", "Check again later."))
+        devices = await self._fetch_devices()
+        profile_ids = sorted({device.device_profile_id for device in devices})
+        if devices:
+            results.append(await self._check_key(devices[0].dev_eui))
+        else:
+            results.append(Finding("API key, RX1 delay", "unknown", "no devices", "Check again later."))
         return results + [await self._check_profile(profile_id) for profile_id in profile_ids]
 
     async def check_airtime_records(self) -> list[Finding]:
@@ -105,6 +110,18 @@ class ChirpStackApplication:
         if not _OWN_ENDPOINT.search(url):
             return Finding("Webhook", "change", url, findings.SETUP_REMEDY)
         return findings.check_webhook_token(url, integration.headers, expected_token)
+
+    async def _check_key(self, dev_eui: str) -> Finding:
+        """Deleting an item that does not exist changes nothing, and needs the same right as an enqueue."""
+        request = api.DeleteDeviceQueueItemRequest(dev_eui=dev_eui, id=str(uuid4()))
+        try:
+            with suppress(NotFoundError):
+                await self._send_request(self._devices.DeleteQueueItem, request)
+        except PermissionDeniedError:
+            return Finding("API key", "change", "read-only", "The nodes need a key that can write.")
+        except NetworkServerError as error:
+            return Finding("API key", "change", str(error), _VERSION_FINDING.advice)
+        return Finding("API key", "ok", "can write to queues")
 
     async def _check_profile(self, profile_id: str) -> Finding:
         response = await self._send_request(self._profiles.Get, api.GetDeviceProfileRequest(id=profile_id))

@@ -83,6 +83,7 @@ class TtsApplication:
             return [Finding("API key", "change", f"the key lacks {', '.join(missing_rights)}", advice)]
         return [
             await self._check_webhook(webhook_token),
+            *await self._check_payload_encryption(),
             *await self._check_receive_windows(rx2_spreading_factor),
             Finding("Priority", "unknown", f"{DOWNLINK_PRIORITY} is requested", _PRIORITY_ADVICE),
             _check_multicast_rights(rights),
@@ -111,6 +112,22 @@ class TtsApplication:
             if len(page) < PAGE_SIZE:
                 break
         return entries
+
+    async def _check_payload_encryption(self) -> list[Finding]:
+        advice = 'The nodes need plain payloads. Leave "Skip payload encryption and decryption" off.'
+        try:
+            link = await self._api.fetch_json(
+                f"as/applications/{self._id}/link?field_mask=skip_payload_crypto"
+            )
+        except NotFoundError:
+            return []
+        except PermissionDeniedError:
+            return [Finding("Payload encryption", "unknown", "the key cannot view the setting", advice)]
+        return (
+            [Finding("Payload encryption", "change", "skipped", advice)]
+            if link.get("skip_payload_crypto")
+            else []
+        )
 
     async def _check_duty_cycle(self) -> Finding:
         gateways = []
