@@ -248,3 +248,13 @@ def test_advance_item_stays_charged_if_its_deletion_is_refused():
     first_item = tracker.get_queue(collar.dev_eui).advance_items[0]
     ranch.reconciler.handle_event(ranch.build_uplink(collar, after_s=1), ranch.now)
     assert first_item.reservation.is_charged
+
+
+def test_superseded_item_is_not_deleted_while_its_acknowledgement_can_be_in_flight():
+    ranch = Ranch(network_server="chirpstack")
+    collar = ranch.add_collar(Assignment(1, create_paddock(1)))
+    assert ranch.request_payload(collar)
+    tracker = ranch.reconciler.downlinks
+    tracker.supersede_queue(collar.dev_eui)
+    writes = [tracker.get_next_write(collar.dev_eui, ranch.now + delay_s) for delay_s in (1, 4.5, 9)]
+    assert list(map(bool, writes)) == [True, False, True]

@@ -9,6 +9,8 @@ from cuesta.lorawan.duty_cycle import DutyCycleModel
 from cuesta.lorawan.regions import REGIONS, RegionName
 from cuesta.lorawan.server_profiles import SERVER_PROFILES, ServerName, ServerProfile
 
+_ANSWER_LEAD_TIME_S = 1.5
+
 
 class SchedulerName(StrEnum):
     AIRTIME = "airtime"
@@ -51,6 +53,11 @@ class DeliverySettings:
     def max_downlink_rate(self) -> float:
         """Return a gateway's limit in downlinks per second."""
         return self.max_downlinks_per_minute / 60 or inf
+
+    @property
+    def min_answer_delay_s(self) -> float:
+        """Return the time after an uplink before which ChirpStack passes no answer to a gateway."""
+        return self.rx1_delay_s - _ANSWER_LEAD_TIME_S
 
     @property
     def has_off_times(self) -> bool:

@@ -36,7 +36,6 @@ _MIN_LOGGED_SPREADING_FACTOR = 10
 _MIN_LOGGED_AIRTIME_S = 0.5
 _MAX_INTERNED_TUPLE_COUNT = 4096
 _MAX_CHARGED_TIMESTAMP_COUNT = 32
-_ANSWER_LEAD_TIME_S = 1.5  # ChirpStack passes an answer to the gateway less than this long before RX1.
 
 
 class OtherDownlinks:
@@ -185,7 +184,7 @@ class OtherDownlinks:
         needs_log = device.needs_log and bool(uplinks)
         if previous is None:
             latest = device.latest_uplink
-            answered_at = latest.received_at + self._settings.rx1_delay_s - _ANSWER_LEAD_TIME_S
+            answered_at = latest.received_at + self._settings.min_answer_delay_s
             is_slow = latest.window.data_rate.spreading_factor >= _MIN_LOGGED_SPREADING_FACTOR
             device.is_first_read_late = counters.total > 0 and requested_at + latency_s > answered_at
             device.needs_log = device.is_first_read_late or (counters.total > 0 and is_slow)

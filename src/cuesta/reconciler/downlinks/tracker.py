@@ -15,6 +15,7 @@ from cuesta.lorawan.multicast import MulticastFrame
 from cuesta.protocol.fragment import PORT
 from cuesta.reconciler.airtime.reservation import Reservation
 from cuesta.reconciler.downlinks.machine import (
+    AWAITED_STATES,
     POSSIBLY_QUEUED_STATES,
     UNWRITTEN_STATES,
     Downlink,
@@ -115,6 +116,7 @@ class DownlinkTracker:
         self.sent_events = SentEvents(settings)
         self.wakeups: list[Wakeup] = []
         self._can_delete_items = settings.profile.can_delete_items
+        self._min_answer_delay_s = settings.min_answer_delay_s
         self.queues: dict[str, DownlinkQueue] = {}
         self._timeouts: list[tuple[float, int, Downlink]] = []  # This list is a heap.
         self._last_id = 0
@@ -224,7 +226,17 @@ class DownlinkTracker:
                 is_paid = not downlink.reservation or downlink.reservation.is_paid
                 unpaid = None if is_paid else downlink.reservation
                 return Write(queue_key, downlink.downlink_id, downlink.request, unpaid)
-        return Write(queue_key, 0, QueueUpdate(queue.address, PORT, None)) if queue.needs_removal else None
+        if queue.needs_removal and not self._may_await_acknowledgement(queue, now):
+            return Write(queue_key, 0, QueueUpdate(queue.address, PORT, None))
+        return None
+
+    def _may_await_acknowledgement(self, queue: DownlinkQueue, now: float) -> bool:
+        """ChirpStack reuses the frame counter of an item that is deleted before its acknowledgement."""
+        return any(
+            each.state in AWAITED_STATES
+            and each.decided_at + self._min_answer_delay_s <= now < each.timeout_at
+            for each in queue.downlinks
+        )
 
     def record_write(self, write: Write, signal: Signal, now: float, error: str | None = None) -> None:
         """Record the start, the result or the withdrawal of `write`."""

@@ -82,7 +82,7 @@ class QueueWriters:
             await self._write_queue(ranch, wakeup.queue_key)
 
     async def _write_queue(self, ranch: LoadedRanch, queue_key: str) -> bool:
-        """Send requests until the queue needs none. Return False if a removal has failed."""
+        """Send requests until the queue needs none. Return False if a removal has failed or must wait."""
         started_at = time.monotonic()
         ranch_id = ranch.ranch_id
         key = ranch_id, queue_key
@@ -95,7 +95,7 @@ class QueueWriters:
                 now = self._clock.get_time(ranch_id)
                 write = tracker.get_next_write(queue_key, now)
                 if write is None:
-                    break
+                    return not tracker.get_queue(queue_key).needs_removal
                 if write.request.payload and (contact := ranch.reconciler.find_first_contact(queue_key)):
                     if not await self._first_contacts.save_contact(ranch, contact):
                         tracker.record_write(write, Signal.WITHDRAWN, now, "the first contact was not saved")
