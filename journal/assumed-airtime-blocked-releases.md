@@ -27,5 +27,6 @@ If more than that was really sent, the gateway can exceed its duty cycle.
 ## Tests
 
 `test_tts_worst_case_charges_block_release.py`, `test_restart_keeps_assumed_answers.py` and
-`test_chirpstack_restart_erases_unread_answers.py` in `tests/reproductions`. `test_tts_reported_downlinks_uncharged.py`
-is an expected failure.
+`test_chirpstack_restart_erases_unread_answers.py` in `tests/reproductions`.
+
+[A durable class of assumed charges](assumed-airtime.md) has since replaced both measures.

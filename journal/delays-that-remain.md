@@ -1,0 +1,20 @@
+# Delays of delivery that remain
+
+Each was known from the design or from a loosened test. None breaks a promise, because delivery may be delayed.
+
+**Enqueues that miss their windows.** An item that is being written when its uplink comes may have been sent. In one history it was not. In the other it was, and the gateway's
+acknowledgement was lost. No event, counter, log or statistic differs, so P7 needs the charge in both. `check` fails for the short RX1 delay that causes this. The SF12 case takes
+361 minutes against the former limit of 300, and stays an expected failure. Exempting the gateways that ChirpStack cannot prefer changed nothing, and was dropped.
+
+**The Things Stack without enforcement, ids or a right clock.** A sent event that seems to precede its write is this item's in one history, and a second owner's in the other,
+which leaves this item queued. Seeds 7327, 8757 and 9130 of the downlink simulation therefore still need a fourth hour. `check` fails for the missing enforcement, and for a filter
+without the ids.
+
+**A rollback during small reports.** A protocol 2 collar that has lost two announcements and failed a checksum sends the same reports. Taking it for rolled back would
+[drop its handover](firmware-rollback.md), which P8 forbids. A release has no handover, and does not wait.
+
+**Groups.** A new owner has not heard the earlier members of a burst, so they wait for the next one. Six configurations of US915, on both servers and at the slowest data rate,
+all formed their groups. The one run without groups was not reproduced.
+
+**A superseded fence can still be completed.** The Things Stack can only replace a whole queue, which [loses other services' items](shared-device-queue.md#the-repair-is-removed).
+A gateway cannot recall a group frame. The fence was assigned to the collar, so P2 holds, and the herd is not `ready` until the newer one arrives.
