@@ -16,6 +16,9 @@ them. A clock that wrongly steps *back* would then have falsified true history f
 step forward and return, by its monotonic clock. Otherwise the ranch's time stops at the latest such record. Edits, changes, receipts and
 events always keep their times.
 
+That memory ended with the process, although a reboot is a usual way to correct a clock. A forward step now also leaves a
+[recording gap](reports-lost-in-an-outage.md), and a clock that is back inside such a gap is known to have been ahead.
+
 ## Limits
 
 An edit that took effect under the wrong clock holds the ranch's time there, because a due move stays due. The incidents of escapes and

@@ -35,7 +35,7 @@ class Node:
         self._written = []
         monkeypatch.setattr(contact_writes, "write_contacts", self._write_batch)
         monkeypatch.setattr(contact_writes, "CONTACT_BATCH_SIZE", BATCH_SIZE)
-        monkeypatch.setattr(contact_writes, "time", SimpleNamespace(monotonic=self._read_clock))
+        monkeypatch.setattr(contact_writes, "time", SimpleNamespace(monotonic=self._read_clock, time=float))
         ranches = Ranches(
             Mock(delivery=DeliverySettings()), Mock(), Ownership("node:1"), Mock(), Mock(), Mock()
         )
