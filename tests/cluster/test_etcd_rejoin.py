@@ -9,11 +9,11 @@ import pytest
 from cuesta.cluster.context import open_context
 from cuesta.cluster.services.database import ReplicatedDatabase
 from cuesta.cluster.tasks import run_concurrently, wait_until
-from cuesta.deploy import probes
 from cuesta.deploy.probes import fetch_json
 from cuesta.deploy.recovery.etcd_exchange import confirm_disk
 from cuesta.deploy.recovery.etcd_log import read_log_position
 from tests.support.cluster import restore_disk_image, take_disk_image
+from tests.support.database_faults import interrupt_replacement
 
 OBSERVATION_TIME_S = 3  # Two members elect a leader within this time.
 
@@ -97,23 +97,6 @@ async def test_cold_start_with_one_bad_disk_keeps_all_commits(etcd, tmp_path, di
     assert await etcd.count_copies(key) == 3
 
 
-async def interrupt_replacement(etcd, member, last_request):
-    """Restart `member`, and abort its start as soon as etcd has answered its `last_request`."""
-    fetch_body = probes.fetch_body
-
-    async def fetch_and_interrupt(client, url, request_body=None):
-        body = await fetch_body(client, url, request_body)
-        if body and url.endswith(last_request):
-            raise InterruptedError
-        return body
-
-    await member.kill()
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(probes, "fetch_body", fetch_and_interrupt)
-        with pytest.raises(InterruptedError):
-            await member.start()
-
-
 @pytest.mark.parametrize("disk", ["current", "empty", "old", "of a removed member"])
 @pytest.mark.parametrize("last_request", ["member/list", "member/remove", "member/add"])
 async def test_cold_start_during_a_replacement_keeps_all_commits(etcd, tmp_path, last_request, disk):
@@ -123,7 +106,7 @@ async def test_cold_start_during_a_replacement_keeps_all_commits(etcd, tmp_path,
         await damaged.kill()
         await damaged.start()
     key = await etcd.commit_key(current)
-    await interrupt_replacement(etcd, replaced, last_request)
+    await interrupt_replacement(replaced, last_request)
     await run_concurrently(each.kill() for each in etcd.members)
     if disk != "current":
         await (damaged.wipe() if disk == "empty" else restore_disk_image(damaged, tmp_path / "image"))
@@ -133,7 +116,7 @@ async def test_cold_start_during_a_replacement_keeps_all_commits(etcd, tmp_path,
 
 async def test_member_whose_replacement_was_interrupted_resumes_with_one_other(etcd):
     lost, current, replaced = etcd.members
-    await interrupt_replacement(etcd, replaced, "member/add")
+    await interrupt_replacement(replaced, "member/add")
     key = await etcd.commit_key(current)
     await run_concurrently(each.kill() for each in etcd.members)
     start = asyncio.create_task(run_concurrently(each.start() for each in (current, replaced)))

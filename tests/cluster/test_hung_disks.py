@@ -1,57 +1,20 @@
 """Writes resume if any one machine's disk hangs or fails. A slow disk causes no failover."""
 
 import asyncio
-import contextlib
-import os
-import shutil
-import subprocess
-from pathlib import Path
 
 import pytest
 
-from cuesta.cluster.tasks import wait_until
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
 from cuesta.storage.errors import StoreUnavailableError
 from tests.support.cluster import RowWriter
+from tests.support.database_faults import HANG, REQUIRES_DISK_FAULTS, inject_disk_fault
 
 pytestmark = [
     pytest.mark.asyncio(loop_scope="module"),
-    pytest.mark.skipif(
-        not shutil.which("strace") or os.geteuid() != 0, reason="disk faults require strace and root"
-    ),
+    REQUIRES_DISK_FAULTS,
 ]
 
-HANG = "delay_enter=1000s"
 OBSERVATION_TIME_S = 25  # This is twice the time after which a hung primary is replaced.
-
-
-def is_untraced(pid):
-    try:
-        status = Path(f"/proc/{pid}/status").read_text()
-    except OSError:
-        return False
-    return "TracerPid:\t0\n" in status and "(zombie)" not in status
-
-
-@contextlib.asynccontextmanager
-async def inject_disk_fault(store, index, fault):
-    """Apply strace's `fault` to every flush of PostgreSQL, Patroni and etcd on machine `index`."""
-    services = store.database.list_services(index)
-    pids = [process.pid for service in services for process in service.list_processes()]
-    options = ["--follow-forks", f"--output={os.devnull}", f"--inject=fsync,fdatasync:{fault}"]
-    tracer = await asyncio.create_subprocess_exec(
-        "strace", *options, *(f"--attach={pid}" for pid in pids), stderr=subprocess.DEVNULL
-    )
-
-    async def is_attached():
-        return not any(map(is_untraced, pids))
-
-    try:
-        await wait_until("strace is attached", is_attached)
-        yield
-    finally:
-        tracer.kill()
-        await tracer.wait()
 
 
 @pytest.mark.parametrize("fault", [HANG, "error=EIO"])

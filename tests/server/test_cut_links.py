@@ -12,11 +12,9 @@ from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
 from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.ranches.transactions import write_ranch
 from tests.support.node_harness import start_harness
+from tests.support.release_load import FAILOVER_TIMEOUT_S, generate_load, release_ranch
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
-
-FAILOVER_TIMEOUT_S = 20  # This is the longest failover that the manual states.
-RANCH_COUNT = 12
 
 
 @pytest_asyncio.fixture(scope="module", loop_scope="module")
@@ -51,48 +49,13 @@ async def cut_links(cluster, node, *links):
         await cluster.context.network.heal_partitions()
 
 
-async def report_continuously(collar, webhook_url):
-    while True:
-        await collar.send_uplink(webhook_url)
-        await asyncio.sleep(0.1)
-
-
-async def assert_no_regression(collar):
-    confirmed_version = 0
-    while True:
-        status = await collar.get_status()
-        assert confirmed_version <= status.confirmed_version <= collar.firmware.flash.active.version
-        confirmed_version = status.confirmed_version
-        await asyncio.sleep(0.2)
-
-
-async def wait_until_confirmed(collar, version):
-    async def is_confirmed():
-        return (await collar.get_status()).confirmed_version == version
-
-    await wait_until(f"{collar.ranch_id} has confirmed version {version}", is_confirmed)
-
-
-async def release_ranch(collar):
-    async with asyncio.timeout(FAILOVER_TIMEOUT_S):
-        version = (await collar.ranch.release_ranch()).version
-        await wait_until_confirmed(collar, version)
-
-
 @pytest.mark.parametrize("link", ["database", "network_server", "peers", "ingress", "load_balancers"])
 async def test_a_release_reaches_every_collar_and_no_status_regresses(harness, collar, link):
-    cluster = harness.cluster
-    collars = [collar, *[await harness.create_collar() for _ in range(RANCH_COUNT - 1)]]
-    await asyncio.gather(*(each.confirm_new_edit() for each in collars))
-    async with asyncio.TaskGroup() as group:
-        tasks = [group.create_task(report_continuously(each, cluster.webhook_url)) for each in collars]
-        tasks += [group.create_task(assert_no_regression(each)) for each in collars]
-        async with cut_links(cluster, collar.list_nodes()[0], link):
-            await asyncio.gather(*map(release_ranch, collars))
-        await harness.wait_until_healthy()
-        await asyncio.gather(*[wait_until_confirmed(each, await each.save_edit()) for each in collars])
-        for task in tasks:
-            task.cancel()
+    async with (
+        generate_load(harness, collar) as collars,
+        cut_links(harness.cluster, collar.list_nodes()[0], link),
+    ):
+        await asyncio.gather(*map(release_ranch, collars))
 
 
 @pytest.mark.parametrize("links", [("ingress", "peers"), ("network_server",)])

@@ -159,7 +159,9 @@ class ScriptedCollar:
 
 
 @contextlib.asynccontextmanager
-async def start_harness(directory, node_count, partitionable=False, clock=None, settings=None, **options):
+async def start_harness(
+    directory, node_count, partitionable=False, clock=None, settings=None, database_node_count=1, **options
+):
     """With a `SharedClock`, `clock.set_time(ranch_id, now)` sets the time on every node."""
     harness = Harness()
     async with serve_queue_api(
@@ -170,7 +172,9 @@ async def start_harness(directory, node_count, partitionable=False, clock=None, 
     ) as queue_url:
         environment = {"CUESTA_NETWORK_SERVER_URL": queue_url, "CUESTA_NETWORK_SERVER_KEY": QUEUE_KEY}
         environment |= settings or {}
-        config = ClusterConfig(directory, node_count, 1, environment, partitionable, **options)
+        config = ClusterConfig(
+            directory, node_count, database_node_count, environment, partitionable, **options
+        )
         async with (
             LocalCluster(clock.configure_nodes(config) if clock else config) as harness.cluster,
             CuestaClient(harness.cluster.urls, harness.cluster.secrets.admin_token) as harness.client,
