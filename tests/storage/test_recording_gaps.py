@@ -29,7 +29,7 @@ async def test_only_an_overdue_watermark_that_its_term_never_advances_is_a_gap(r
     start = ranch.now
     for term_id, offset_s, age_s in watermarks:
         watermark = Watermark(ranch.id, term_id, start + offset_s)
-        await advance_watermarks(ranch.database, [watermark], time.monotonic() - age_s)
+        await advance_watermarks(ranch.database, [watermark], time.time() - age_s)
     async with ranch.database.read() as connection:
         incidents = await fetch_incidents(connection, ranch.id, [COW_1], 0, inf, start + 4000, 99)
     assert [(each.kind, each.started_at - start, each.ended_at - start) for each in incidents] == expected

@@ -62,6 +62,7 @@ class ContactWrites:
             fraction = max(fraction, 1 - self._deferred_count / max(routine_count, 1))
         self._deferred_count = routine_count  # This value remains if the write fails.
         started_at = time.monotonic()
+        taken_at = time.time()
         watermarks = self._take_watermarks() if started_at >= self._watermarks_due_at else []
         locked_ranch_ids = await self.write_contacts(fraction)
         batch_count = max(fraction * routine_count / CONTACT_BATCH_SIZE, 1)
@@ -70,7 +71,7 @@ class ContactWrites:
             (1 - fraction) * routine_count - backlog_batch_count * CONTACT_BATCH_SIZE, 0
         )
         if watermarks := [each for each in watermarks if each.ranch_id not in locked_ranch_ids]:
-            await advance_watermarks(self._database, watermarks, started_at)
+            await advance_watermarks(self._database, watermarks, taken_at)
             self._watermarks_due_at = started_at + _WATERMARK_INTERVAL_S
 
     def _take_watermarks(self) -> list[Watermark]:

@@ -5,19 +5,19 @@ all that change a status. If another term of ownership finds the watermark overd
 held is lost, or will be ignored as older than the new term's contacts.
 """
 
-import time
 from collections.abc import Sequence
 from typing import NamedTuple
 
 from cuesta.storage.connection.database import Database
 
 MAX_WATERMARK_AGE_S = 5  # A takeover needs less time while the database is available.
-_IS_OVERDUE = f"stored.taken_at < clock_timestamp() - interval '{MAX_WATERMARK_AGE_S} s'"
+_NOW = "date_part('epoch', clock_timestamp())"
 
 # An overdue watermark is a gap in progress, which disappears if the same term catches up.
 SELECT_GAPS = f"""
     SELECT ranch_id, started_at, ended_at FROM recording_gaps
-    UNION ALL SELECT ranch_id, complete_until, 'Infinity' FROM recording_watermarks stored WHERE {_IS_OVERDUE}
+    UNION ALL SELECT ranch_id, complete_until, 'Infinity' FROM recording_watermarks
+    WHERE taken_at < {_NOW} - {MAX_WATERMARK_AGE_S}
 """
 _ADVANCE_WATERMARKS = f"""
     WITH batch AS (
@@ -26,12 +26,12 @@ _ADVANCE_WATERMARKS = f"""
     ), gaps AS (
         INSERT INTO recording_gaps SELECT ranch_id, stored.complete_until, batch.complete_until
         FROM batch JOIN recording_watermarks stored USING (ranch_id)
-        WHERE stored.term_id <> batch.term_id AND {_IS_OVERDUE}
-            AND stored.complete_until < batch.complete_until
+        WHERE stored.term_id <> batch.term_id AND stored.complete_until < batch.complete_until
+            AND stored.taken_at < greatest($4, {_NOW}) - {MAX_WATERMARK_AGE_S}
         ORDER BY ranch_id ON CONFLICT DO NOTHING
     )
     INSERT INTO recording_watermarks
-    SELECT *, now() - make_interval(secs => $4) FROM batch ORDER BY ranch_id ON CONFLICT (ranch_id) DO UPDATE
+    SELECT *, $4 FROM batch ORDER BY ranch_id ON CONFLICT (ranch_id) DO UPDATE
     SET term_id = excluded.term_id, complete_until = excluded.complete_until, taken_at = excluded.taken_at
 """
 
@@ -43,8 +43,6 @@ class Watermark(NamedTuple):
 
 
 async def advance_watermarks(database: Database, watermarks: Sequence[Watermark], taken_at: float) -> None:
-    """`taken_at` is the monotonic time of `watermarks`, which can precede an outage."""
+    """`taken_at` is the system time of `watermarks`, which can precede an outage."""
     async with database.write(reuses_plans=True) as connection:
-        await connection.execute(
-            _ADVANCE_WATERMARKS, *zip(*watermarks, strict=True), time.monotonic() - taken_at
-        )
+        await connection.execute(_ADVANCE_WATERMARKS, *zip(*watermarks, strict=True), taken_at)
