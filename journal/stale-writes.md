@@ -58,6 +58,10 @@ run. The host names in heartbeats, the wait of 2.5 s and the code `node_resumed`
 The cost is four small requests a second from each node to each load balancer. A new release without a correct clock needs one
 repetition if it arrives in the second after a pause in which its ranch was changed: nothing tells it from the stale one.
 
+A fourth tester paused a node together with its clocks, as some hypervisors do, so that it noticed nothing. The transaction now also
+compares the database's clock with the node's prediction from before the request, which costs one statement.
+`tests/reproductions/test_suspended_machine_saves_stale_write.py` shows that.
+
 ## Tests
 
 The last four tests of `tests/api/test_delayed_attempts.py`, and the last five of `tests/server/test_takeover.py`.

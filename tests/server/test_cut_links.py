@@ -117,6 +117,16 @@ async def test_a_node_without_both_dependencies_passes_a_release_on(harness, col
     assert response.get_header("X-Accel-Redirect") == "@reroute"
 
 
+async def test_a_node_without_the_database_and_its_peers_is_not_ready(harness, collar):
+    node = collar.list_nodes()[0]
+
+    async def is_unready():
+        return (await harness.http.get(f"{node.direct_url}/readyz").build().send()).status == 503
+
+    async with cut_links(harness.cluster, node, "database", "peers", "ingress"):
+        await wait_until("/readyz fails", is_unready)
+
+
 async def test_a_node_takes_no_ranch_back_in_a_database_outage(harness, collar):
     owner, standby, _ = collar.list_nodes()
     async with cut_links(harness.cluster, owner, "network_server"):

@@ -5,9 +5,10 @@ its ranches to its peers before it closes the port, so a restart fails no reques
 """
 
 import asyncio
+import time
 import zlib
 from contextlib import suppress
-from math import nan
+from math import inf, nan
 
 from cuesta.domain.clock import Clock
 from cuesta.integrations.dialect import Dialect
@@ -207,6 +208,7 @@ class Node:
             placement_version=self.peers.placement.version,
             peer_addresses=list(self.peers.connections),
             reachable_dependencies=self.dependencies.list_reachable(),
+            database_round_trip_s=self.dependencies.database_round_trip_s,
             takeover_ages_s=self.ranches.get_takeover_ages(),
             has_database_clock_stepped=self.clock.has_database_clock_stepped(),
         )
@@ -379,7 +381,7 @@ class Node:
         if not self.peers.connections:
             return
         dependencies = self.dependencies
-        dependencies.start_probe(DATABASE, self.database.can_commit)
+        dependencies.start_probe(DATABASE, self._probe_database)
         self.network_server.add_probes(self._ownership.list_ranch_ids())
         for name, probe in self.network_server.probes.items():
             dependencies.start_probe(name, probe.is_reachable)
@@ -391,6 +393,15 @@ class Node:
                 logger.error("dependency_unreachable", dependency=name)
             if not dependencies.missing_names:
                 logger.info("ranches_reclaimed")
+
+    async def _probe_database(self) -> bool:
+        """A slow link fails too. Unlike a slow disk or a busy pool, it delays both a commit and a read."""
+        started_at = time.monotonic()
+        can_commit = await self.database.can_commit()
+        low_s, high_s = self.clock.offset_bounds_s
+        read_time_s = high_s - low_s if self.ranches.is_store_available else inf
+        self.dependencies.database_round_trip_s = min(time.monotonic() - started_at, read_time_s)
+        return can_commit and (self._loop_monitor.is_busy or not self.dependencies.has_slow_database_link())
 
     async def _terminate_abandoned_sessions(self) -> None:
         if self.peers.connections:

@@ -12,7 +12,7 @@ from fastapi import Depends, Header, Request, Response
 
 from cuesta.server.api.problems import REFUSAL_ERRORS, convert_error
 from cuesta.server.membership.load_balancers import Stamp
-from cuesta.server.workers.stalled_writes import Arrival
+from cuesta.server.workers.stalled_writes import PAUSE_REASON, Arrival
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import (
     AlreadyAppliedError,
@@ -74,7 +74,7 @@ async def run_attempt(
     request.scope.setdefault("read_at", time.time())
     if request.scope.setdefault("arrival", Arrival(time.monotonic())).was_paused:
         # Its transaction could only confirm this, and some routes claim no request.
-        raise StaleAttemptError(await request.scope["find_interruption"]())
+        raise StaleAttemptError(PAUSE_REASON)
     while True:
         try:
             return await handle_request(request)

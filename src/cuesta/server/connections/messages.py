@@ -28,6 +28,7 @@ class NodeStatus(Struct, frozen=True):
     # These are the seconds since the node last used each ranch that the placement assigns to another owner.
     takeover_ages_s: dict[str, float] = {}
     has_database_clock_stepped: bool = False
+    database_round_trip_s: float = 0.0
 
 
 class Hints(Struct):

@@ -71,6 +71,8 @@ class NodeApp:
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "draining", "the node is shutting down")
         if refusal := self._find_refusal():
             raise refusal
+        if not self._node.ranches.is_store_available and self._node.peers.are_all_silent():
+            raise build_store_error("no peer answers either, so this host is probably partitioned")
         return JSONResponse({"status": "ready", "store_available": self._node.ranches.is_store_available})
 
     async def _get_metrics(self, scope: Scope, receive: Receive) -> Response:

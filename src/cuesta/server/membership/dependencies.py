@@ -15,6 +15,8 @@ from cuesta.server.runtime.tasks import BackgroundTasks
 
 DATABASE = "the database"
 PROBE_INTERVAL_S = 1.0
+_MAX_ROUND_TRIP_S = 0.1  # A load or a write of contacts needs dozens within its timeout of 5 s.
+_MAX_ROUND_TRIP_RATIO = 10
 _SUCCESS_LIFETIME_S = 2.5
 # This exceeds `_SUCCESS_LIFETIME_S` and a heartbeat, by which nodes can disagree about a common outage.
 SETTLING_TIME_S = 4.0
@@ -37,6 +39,7 @@ class _Dependency:
 class Dependencies:
     def __init__(self, tasks: BackgroundTasks) -> None:
         self.missing_names: set[str] = set()  # The node hands over its ranches unless this is empty.
+        self.database_round_trip_s = inf
         self._tasks = tasks
         self._dependencies: dict[str, _Dependency] = {}
         self._peer_statuses: dict[str, tuple[float, NodeStatus]] = {}  # Each has its expiry time.
@@ -56,6 +59,15 @@ class Dependencies:
 
     def record_peer_status(self, status: NodeStatus) -> None:
         self._peer_statuses[status.address] = time.monotonic() + SILENCE_TIMEOUT_S, status
+
+    def has_slow_database_link(self) -> bool:
+        """Return whether the round trip is too long for this node's work, and far longer than a peer's."""
+        return any(
+            self.database_round_trip_s
+            > max(_MAX_ROUND_TRIP_S, _MAX_ROUND_TRIP_RATIO * each.database_round_trip_s)
+            for each in self._list_serving_peers()
+            if DATABASE in each.reachable_dependencies
+        )
 
     def _is_reachable_only_by_peer(self, name: str) -> bool:
         """Return whether a serving peer reaches `name` and all that this node does, but this node fails."""

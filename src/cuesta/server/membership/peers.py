@@ -60,6 +60,11 @@ class Peers:
     def get_reachable_addresses(self) -> list[str]:
         return list(self._is_live_by_address)
 
+    def are_all_silent(self) -> bool:
+        """Return whether there are other nodes, and none of their hosts answers."""
+        connections = self.connections.values()
+        return bool(connections) and not any(each.status or each.is_closed_by_host for each in connections)
+
     def add_address(self, address: str) -> OutboundConnection:
         if address not in self.connections:
             connection = OutboundConnection(address, self._settings, self, self._outcomes)

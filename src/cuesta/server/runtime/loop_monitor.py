@@ -43,6 +43,11 @@ class LoopMonitor:
         self._ticked_at = time.monotonic()
         self._pause = NO_PAUSE
 
+    @property
+    def is_busy(self) -> bool:
+        """Return whether the node's own load distorts the latencies that it measures."""
+        return self.is_overloaded or self.mean_lag_s > TICK_INTERVAL_S / 4
+
     def record_tick(self) -> None:
         now = time.monotonic()
         self.detect_pause(now)

@@ -37,6 +37,9 @@ class _Request(NamedTuple):
     receive: Receive
     send: Send
     arrival: stalled_writes.Arrival
+    clock_offset_s: (
+        float  # This is the upper bound of the database's clock less the monotonic one, on arrival.
+    )
 
 
 class _Worker:
@@ -106,11 +109,12 @@ class _Worker:
         request = self._requests.get(request_id)
         return await request.receive() if request else {"type": "http.disconnect"}
 
-    async def find_interruption(self, request_id: int) -> str | None:
+    async def find_interruption(self, request_id: int, database_time: float) -> str | None:
         if (request := self._requests.get(request_id)) is None:
             return "the node is stopping"
+        lost_time_s = database_time - time.monotonic() - request.clock_offset_s
         return await stalled_writes.find_interruption(
-            request.arrival, self._node.get_latest_pause(), request.receive
+            request.arrival, self._node.get_latest_pause(), lost_time_s, request.receive
         )
 
     async def send_messages(self, request_id: int, messages: list[Message]) -> None:
@@ -169,6 +173,7 @@ class WorkerPool:
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         ranch_id = match[1] if (match := _RANCH_PATH.match(scope["path"])) else ""
         try:
+            _, clock_offset_s = self._node.clock.offset_bounds_s
             scope["read_at"] = time.time()
             scope["arrival"] = arrival = await stalled_writes.determine_arrival(
                 scope, self._node.get_latest_pause(), self._node.load_balancers
@@ -181,7 +186,9 @@ class WorkerPool:
                     else nullcontext() as has_slot
                 ):
                     worker = self._urgent_worker if has_slot else self._select_worker(ranch_id, scope)
-                    await worker.relay_request(ranch_id, scope, _Request(receive, send, arrival))
+                    await worker.relay_request(
+                        ranch_id, scope, _Request(receive, send, arrival, clock_offset_s)
+                    )
         except HttpError as error:
             self._node.metrics.api_responses.labels(error.status.value).inc()
             await send_problem(send, error)

@@ -13,8 +13,11 @@ from starlette.datastructures import Headers
 from starlette.types import Receive, Scope
 
 from cuesta.server.membership.load_balancers import PROBE_INTERVAL_S, LoadBalancers, Stamp
+from cuesta.server.runtime.clock import MAX_SKEW_S
 from cuesta.server.runtime.loop_monitor import Pause
 from cuesta.storage.ranches.attempts import BACKLOG_DURATION_S
+
+PAUSE_REASON = "a node or a load balancer was paused"
 
 
 class Arrival(NamedTuple):
@@ -50,10 +53,16 @@ async def determine_arrival(scope: Scope, node_pause: Pause, load_balancers: Loa
     return Arrival(read_at, was_paused=True)
 
 
-async def find_interruption(arrival: Arrival, node_pause: Pause, receive: Receive) -> str | None:
-    """Return what has separated the write from its client. This discards its unread body."""
-    if arrival.was_paused or node_pause.ended_at > arrival.read_at:
-        return "a node or a load balancer was paused"
+async def find_interruption(
+    arrival: Arrival, node_pause: Pause, lost_time_s: float, receive: Receive
+) -> str | None:
+    """Return what has separated the write from its client. This discards its unread body.
+
+    `lost_time_s` is what the database's clock has gained on this node's since before `arrival`. Only that
+    shows the pause of a virtual machine whose clocks stood still.
+    """
+    if arrival.was_paused or node_pause.ended_at > arrival.read_at or lost_time_s > MAX_SKEW_S:
+        return PAUSE_REASON
     with suppress(TimeoutError):
         async with asyncio.timeout(0):
             while (await receive())["type"] != "http.disconnect":

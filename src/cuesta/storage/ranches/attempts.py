@@ -64,8 +64,9 @@ class Attempt(NamedTuple):
     received_at: float = 0.0
     is_send_time_binding: bool = False  # If so, `sent_at` also orders it among the ranch's requests.
     max_wait_s: float = 0.0  # It can have waited this long in a paused process before `received_at`.
-    # This returns a reason if the client has given up, or a process on the attempt's path has been paused.
-    find_interruption: Callable[[], Awaitable[str | None]] | None = None
+    # Given the database's time, this returns a reason if the client has given up, or if a process on the
+    # attempt's path has been paused.
+    find_interruption: Callable[[float], Awaitable[str | None]] | None = None
     key_id: bytes | None = None  # Unlike `request_id`, this omits the query and the body.
 
 
@@ -106,8 +107,10 @@ async def _reject_stale_attempt(
 
     One that has only queued in running processes is concurrent with later writes, since its client waits.
     """
-    if attempt.find_interruption and (reason := await attempt.find_interruption()):
-        raise StaleAttemptError(reason)
+    if attempt.find_interruption:
+        database_time = await connection.fetchval("SELECT date_part('epoch', clock_timestamp())")
+        if reason := await attempt.find_interruption(database_time):
+            raise StaleAttemptError(reason)
     if attempt.max_wait_s:
         sent_at, error_type = attempt.received_at - attempt.max_wait_s, StaleAttemptError
     elif attempt.is_send_time_binding and _was_delayed(attempt, refused):
