@@ -1,63 +1,23 @@
 """A database node that is killed in any phase of its own recovery rejoins, and delays no election."""
 
 import asyncio
-import contextlib
-import os
-import signal
-import time
 
-import psutil
 import pytest
 
-from cuesta.cluster.tasks import READINESS_TIMEOUT_S, run_concurrently, wait_until
+from cuesta.cluster.tasks import run_concurrently, wait_until
 from cuesta.deploy.configuration import render_template
 from cuesta.deploy.files import write_private_file
 from cuesta.deploy.probes import query_condition, query_value
-from tests.support.cluster import RowWriter, connect_database, find_roles, restore_disk_image, take_disk_image
+from tests.support.cluster import RowWriter, find_roles, restore_disk_image, take_disk_image
+from tests.support.database_faults import (
+    BALLAST_ROW_COUNT,
+    CREATE_BALLAST,
+    execute_statements,
+    kill_after_unreplicated_commit,
+    start_and_kill_during,
+)
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
-
-BALLAST_ROW_COUNT = 30_000  # The table then has 35 MB, so that a copy or rewind can be interrupted.
-CREATE_BALLAST = f"""
-    DROP TABLE IF EXISTS ballast;
-    CREATE TABLE ballast AS SELECT repeat('x', 1000) AS text FROM generate_series(1, {BALLAST_ROW_COUNT})
-"""
-
-
-async def execute_statements(node, *statements):
-    async with connect_database(node.superuser_url) as connection:
-        for statement in statements:
-            await connection.execute(statement)
-
-
-async def kill_after_unreplicated_commit(primary, statement, delay_s=0):
-    async with connect_database(primary.superuser_url) as connection:
-        for wal_sender in await connection.fetch("SELECT pid FROM pg_stat_replication"):
-            os.kill(wal_sender["pid"], signal.SIGSTOP)
-        await connection.execute(f"SET synchronous_commit = local; {statement}")
-        await asyncio.sleep(delay_s)
-        await primary.kill()
-
-
-async def start_and_kill_during(node, program, written_bytes):
-    """Kill `node` once a process of `program` has written `written_bytes`."""
-
-    def pause_node():
-        deadline = time.monotonic() + READINESS_TIMEOUT_S
-        while time.monotonic() < deadline:
-            for process in node.list_processes():
-                with contextlib.suppress(psutil.NoSuchProcess):
-                    while process.exe().endswith(f"/{program}") and process.is_running():
-                        if process.io_counters().write_chars >= written_bytes:
-                            process.suspend()
-                            return
-        pytest.fail(f"{program} did not write {written_bytes} bytes")
-
-    start = asyncio.create_task(node.start())
-    await asyncio.to_thread(pause_node)
-    start.cancel()
-    await asyncio.wait([start])
-    await node.kill()
 
 
 async def wait_until_promoted(successor):

@@ -79,7 +79,7 @@ class Deployment:
             Unit("maintenance", "database", "database maintenance", "cuesta deploy maintain"),
             self.build_backend_unit(self.hosts[index]),
             self.build_ingress_unit(),
-            self._build_nginx_unit(),
+            self._build_nginx_unit(self.hosts[index]),
         ]
 
     def build_ingress_unit(self) -> Unit:
@@ -102,10 +102,11 @@ class Deployment:
         directives = [f"EnvironmentFile={directory}/generated.env", "CPUWeight=1000"]
         return Unit("ingress", "ingress", "webhook ingress", "cuesta ingress", files, directives)
 
-    def _build_nginx_unit(self) -> Unit:
+    def _build_nginx_unit(self, own_host: str) -> Unit:
         config = render_template(
             "nginx.conf",
             listen_address=self.https_port,
+            own_address=f"{own_host}:{self.https_port}",
             node_addresses=[f"{host}:{PORTS['backend']}" for host in (*self.hosts, *self.added_hosts)],
             drained_addresses=(),
             ingress_address=INGRESS_ADDRESS,
@@ -219,6 +220,7 @@ class Deployment:
             "CUESTA_HOST": host,
             "CUESTA_PORT": str(PORTS["backend"]),
             "CUESTA_NODE_ADDRESS": f"{host}:{PORTS['backend']}",
+            "CUESTA_LOAD_BALANCER_URLS": ",".join(f"https://{each}:{self.https_port}" for each in self.hosts),
             "CUESTA_TLS_DIRECTORY": f"{CONFIG_ROOT}/backend",
             "CUESTA_TLS_SERVER_NAME": NODE_SERVER_NAME,  # The certificate lacks the addresses of added hosts.
             "CUESTA_DATABASE_URL": format_database_url(
