@@ -9,7 +9,7 @@ from pathlib import Path
 import typer
 
 from tests.model.backend import start_backend
-from tests.model.generator import RestoreStepGenerator, StepGenerator
+from tests.model.generator import RegroupingStepGenerator, RestoreStepGenerator, StepGenerator
 from tests.model.runner import parse_steps
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
@@ -23,6 +23,7 @@ def run_sequences(
     process_count: int = 2,
     minimization_timeout_s: float = 60,
     frequent_restores: bool = False,
+    frequent_regroupings: bool = False,
 ):
     """Run one random sequence for each seed, and print each failure in minimized form."""
 
@@ -34,7 +35,8 @@ def run_sequences(
     async def run_on_backends():
         return await asyncio.gather(*(run_on_backend() for _ in range(process_count)))
 
-    generator_type = RestoreStepGenerator if frequent_restores else StepGenerator
+    generator_type = RegroupingStepGenerator if frequent_regroupings else StepGenerator
+    generator_type = RestoreStepGenerator if frequent_restores else generator_type
     started_at = time.monotonic()
     seeds = iter(range(first_seed, first_seed + sequence_count))  # The backends share this iterator.
     counts = sum(asyncio.run(run_on_backends()), Counter())

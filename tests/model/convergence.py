@@ -11,13 +11,15 @@ from tests.model.containment import (
     check_shown_containment,
     check_unfenced_events,
 )
-from tests.model.invariants import CONTACT_WRITE_DELAY_S, VERSION_FIELDS, check_ranch, get_readiness
+from tests.model.events import check_events
+from tests.model.invariants import VERSION_FIELDS, check_ranch, get_readiness
 from tests.model.stored_moves import check_stored_handovers, check_stored_moves
 from tests.model.world import SHAPES
 
 # Each round is one uplink of every collar that has not converged. The total exceeds 12 hours.
 CONVERGENCE_INTERVALS_S = [30] * 12 + [300] * 30 + [1200] * 40
 _ROUNDS_PER_READ = 3
+_READ_INTERVAL_S = 0.3
 _REPAIRED_FLAGS = {"storage_lost", "unknown_version", "key_mismatch"}
 
 
@@ -57,7 +59,7 @@ async def converge(world):
         if round_count % _ROUNDS_PER_READ:
             continue
         if round_count > 2 * _ROUNDS_PER_READ:
-            await asyncio.sleep(CONTACT_WRITE_DELAY_S / 2)
+            await asyncio.sleep(_READ_INTERVAL_S)
         errors = {}
         for ranch in world.ranches:
             await check_ranch(world, ranch)
@@ -71,13 +73,18 @@ async def converge(world):
     else:
         raise errors[names[0]]
     for ranch in world.ranches:
+        may_be_outdated = world.has_unwritten_contacts
         await check_ranch(world, ranch)
         try:
             check_herd_counts(world, ranch)
         except MismatchError:  # The first report with a position may still be in a batch of contacts.
-            await asyncio.sleep(2 * CONTACT_WRITE_DELAY_S)
+            if not may_be_outdated:
+                raise
+            await world.wait_for_contacts()
+            world.counts["animal counts read again"] += 1
             await check_ranch(world, ranch)
             check_herd_counts(world, ranch)
+        await check_events(world, ranch)
         check_firmware_marks(world, ranch)
         await check_unfenced_events(world, ranch)
     await check_hazard_marks(world)

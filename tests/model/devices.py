@@ -50,6 +50,7 @@ class Device:
         self.position = GRAZING_POINTS["A"]  # This is the animal's true position, which every fix equals.
         self.geometries = {0: None}  # These are the geometries of all versions that the collar has enforced.
         self.enforcements = [(0, 0)]  # Each pair is the time of an activation and its version.
+        self.open_geometries = [(0, ())]  # Each pair is a time, and the fences that were open from then on.
         self.delivered_uplinks = []
         # These payloads were sent to this collar, lost or not. Each has its group, or else None.
         self.transmitted_payloads = []
@@ -113,6 +114,13 @@ class Device:
 
     def get_enforced_version(self, time_s):
         return next(version for start_s, version in reversed(self.enforcements) if start_s <= time_s)
+
+    def record_open_geometries(self, time_s, geometries):
+        if geometries != self.open_geometries[-1][1]:
+            self.open_geometries.append((time_s, geometries))
+
+    def get_open_geometries(self, time_s):
+        return next(geometries for start_s, geometries in reversed(self.open_geometries) if start_s <= time_s)
 
     def take_fix(self):
         self.firmware.enforcer.fix_error_m = self._fix_error_m

@@ -20,6 +20,7 @@ from cuesta.checker.model.transitions import apply_operation
 from cuesta.client.transport import Request
 from cuesta.simulator.operations.translation import get_geometry, parse_warnings
 from tests.model.containment import check_needless_warnings
+from tests.model.suspensions import check_lost_pens
 from tests.model.world import SHAPES
 
 _URGENT_TYPES = operations.ReleaseRanch | operations.UndoRelease
@@ -192,10 +193,13 @@ class Farmers:
         for (step, reply), model in zip(pairs, models[1:], strict=True):
             warnings = parse_warnings(reply.json, world.epoch)
             check_needless_warnings(world, ranch, model, step.operation, warnings)
+            check_lost_pens(ranch.model, model, step.operation, warnings)
             world.record_change(ranch, model, reply.json)
             world.counts[f"{type(step.operation).__name__} {reply.refusal or 'saved'}"] += 1
             world.counts["operations"] += 1
             self._change_times_s[step.operation.label] = world.now_s - world.backend_lag_s
+            if isinstance(step.operation, operations.ReleaseRanch):
+                ranch.release_authors.append(step.author)
             if "changes" in reply.json:
                 ranch.translator.record_ids(step.operation.label, reply.json)
             for warning in reply.json.get("warnings", ()):

@@ -9,7 +9,7 @@ from cuesta.checker.model.state import UnspecifiedError
 from cuesta.storage.connection.database import Database
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from cuesta.storage.maintenance.retention import prune_history
-from tests.model.invariants import CONTACT_WRITE_DELAY_S, check_ranch
+from tests.model.invariants import check_ranch
 
 _RELOAD_DELAY_S = 1.5
 _FORMATION_REPORT_COUNT = 8
@@ -153,7 +153,7 @@ class Faults:
         for ranch in world.ranches:
             # Later checks need the events that the prune deletes, also those of a contact that is unsaved.
             if any(map(ranch.judge.has_unannounced_gap, ranch.model.collars)):
-                await asyncio.sleep(2 * CONTACT_WRITE_DELAY_S)
+                await world.wait_for_contacts()
             await world.list_events(ranch)
         async with Database(self._database_url) as database:
             await prune_history(database, step.retention_s, world.epoch + now_s)
@@ -199,7 +199,10 @@ class Faults:
             ranch.restored_change_count = len(model.changes)
             ranch.judge = deepcopy(judge)
             ranch.escapes = list(escapes)
-            ranch.events = []
+            ranch.events, ranch.release_authors = [], []
+            event_types = [event["type"] for event in await world.list_events(ranch)]
+            ranch.checked_event_count = len(event_types)
+            ranch.restored_release_count = event_types.count("ranch_released")
             await world.reset_reports(ranch, model.collars)
         for device in world.devices.values():
             device.record_restore()

@@ -10,6 +10,7 @@ from cuesta.checker.model.transitions import apply_operation
 from cuesta.protocol.fence import convert_to_degrees
 from cuesta.simulator.operations.translation import parse_warnings
 from tests.model.animals import ROAD_POINTS
+from tests.model.suspensions import check_lost_pens
 from tests.model.world import ROADS, SHAPES
 
 
@@ -40,6 +41,7 @@ async def transfer_collar(world, step):
     require_equal("refusal of a transfer", name, reply.refusal, expected_refusal)
     world.counts["operations"] += 1
     if not reply.refusal:
+        check_lost_pens(source.model, source_model, step, parse_warnings(reply.json, world.epoch))
         for ranch, model, key in (
             (source, source_model, "former_changes"),
             (target, target_model, "changes"),

@@ -3,6 +3,7 @@
 from random import Random
 
 from cuesta.checker.model import operations
+from cuesta.checker.model.undo import copy_without_releases
 from cuesta.simulator.operations.generator import HERD_IDS, OperationGenerator
 from cuesta.simulator.operations.shapes import ROAD_NAMES, SHAPE_NAMES
 from tests.model import steps
@@ -188,3 +189,52 @@ class RestoreStepGenerator(StepGenerator):
         restore = steps.RestoreBackup(stream.randrange(4), stream.random() < 0.6)
         [step] = stream.choices([None, steps.Converge(), steps.WriteBackup(), restore], (83, 6, 5, 6))
         return step or super().draw_step()
+
+
+class RegroupingStepGenerator(StepGenerator):
+    """Collars often change their name, herd, animal and ranch, above all during releases and handovers."""
+
+    def draw_step(self):
+        model = self._world.ranches[0].model
+        is_released = any(model.get_current_move(key).release_label for key in model.herd_keys.values())
+        has_handover = any(device.firmware.flash.open_fences for device in self._world.devices.values())
+        factor = 2 if is_released or has_handover else 1
+        weights = {
+            super().draw_step: 70,
+            self._draw_proof: 8,
+            steps.Converge: 4,
+            lambda: steps.Operate(operations.ReleaseRanch(self._create_generator().label)): 3,
+            self._draw_suspended_operation: 10 * is_released,
+            self._draw_retagging: 3 * factor,
+            self._draw_retirement: 2 * factor,
+            self._draw_transfer: 2 * factor,
+            lambda: steps.Operate(self._create_generator().draw_regrouping()): 4
+            * factor
+            * bool(model.collars),
+        }
+        return self._stream.choices(list(weights), list(weights.values()))[0]()
+
+    def _draw_suspended_operation(self):
+        """Draw a cancellation or a rejoin of what a release has suspended."""
+        generator = self._create_generator()
+        generator.ranch = copy_without_releases(generator.ranch)
+        is_rejoin = generator.ranch.collars and generator.draw_flag(0.4)
+        return steps.Operate(generator.draw_rejoining() if is_rejoin else generator.draw_cancellation())
+
+    def _draw_retagging(self):
+        """Put a collar on another animal. A retired one is preferred."""
+        stream, generator = self._stream, self._create_generator()
+        name = stream.choice(sorted(generator.ranch.retired_dev_euis) * 4 + list(COLLAR_NAMES))
+        collar = generator.ranch.collars.get(name)
+        herd_id = generator.ranch.get_herd_id(collar) if collar else generator.draw_herd_id()
+        entry = operations.CollarEntry(name, herd_id, stream.choice(ANIMAL_IDS))
+        return steps.Operate(operations.RegisterCollars(generator.label, (entry,)))
+
+    def _draw_retirement(self):
+        """Retire an active collar, or replace it with one that is not in service."""
+        stream, generator = self._stream, self._create_generator()
+        name = stream.choice(sorted(generator.ranch.collars) or COLLAR_NAMES)
+        spare_names = [each for each in COLLAR_NAMES if each not in generator.ranch.collars]
+        if spare_names and generator.draw_flag(0.6):
+            return steps.Operate(operations.ReplaceCollar(generator.label, name, stream.choice(spare_names)))
+        return steps.Operate(operations.RetireCollar(generator.label, name))

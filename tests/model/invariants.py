@@ -1,15 +1,14 @@
 """Compares what the API shows and what the collars enforce with the model."""
 
-import asyncio
 from collections import Counter
 from math import inf
 
 from cuesta.checker.model.comparison import MismatchError, check_herds, require_equal, require_fence
 from cuesta.simulator.operations.translation import get_geometry
 from tests.model.stored_moves import check_stored_moves
+from tests.model.suspensions import check_suspended_moves
 from tests.model.world import SHAPES
 
-CONTACT_WRITE_DELAY_S = 0.6  # A node writes flags and last contacts in batches.
 VERSION_FIELDS = ("desired_version", "due_version", "confirmed_version", "stored_version")
 _ATTENTION_FLAGS = {"unknown_version", "key_mismatch", "malformed_report"}
 _LINK_FLAGS = {"never_heard", "silent", "not_receiving"}
@@ -25,12 +24,14 @@ def _has_only_due_fence(collar):
 
 async def check_ranch(world, ranch):
     model, previous_collars = ranch.model, ranch.collars
+    may_be_outdated = world.has_unwritten_contacts
     herds = (await world.require_success(ranch, "GET", "/herds"))["items"]
     collars = (await world.require_success(ranch, "GET", "/collars"))["items"]
     ranch.collars = {collar["dev_eui"]: collar for collar in collars}
     ranch.herds = {herd["id"]: herd for herd in herds}
     ranch.checked_change_count = len(model.changes)
     check_herds(model, ranch.translator.parse_herds(herds), SHAPES)
+    check_suspended_moves(ranch)
     ranch.translator.record_copied_ids(model, herds)
     require_equal("active collars", "the ranch", sorted(ranch.collars), sorted(model.collars))
     model.delivered_moves = frozenset(
@@ -49,13 +50,13 @@ async def check_ranch(world, ranch):
             if collar[field] < previous_collars.get(name, collar)[field]:
                 raise MismatchError(f"{field} fell", f"{collar}, after {previous_collars[name]}")
     for herd in herds:
-        if not _has_expected_readiness(ranch, herd):
-            await _recheck_readiness(world, ranch, herd["id"])
         try:
+            _check_readiness(ranch, herd)
             _check_progress(world, ranch, herd)
-        except MismatchError:  # The report that shows a lost move may still be in a batch of contacts.
-            await asyncio.sleep(2 * CONTACT_WRITE_DELAY_S)
-            _check_progress(world, ranch, await world.require_success(ranch, "GET", f"/herds/{herd['id']}"))
+        except MismatchError:
+            if not may_be_outdated:
+                raise
+            await _recheck_herd(world, ranch, herd["id"])
 
 
 def _check_lost_version(world, ranch, name, previous):
@@ -165,21 +166,21 @@ def get_readiness(collar):
     return "needs_attention" if is_unreachable or flags & _ATTENTION_FLAGS else "waiting"
 
 
-def _has_expected_readiness(ranch, herd):
+def _check_readiness(ranch, herd):
     model = ranch.model
     counts = Counter(get_readiness(ranch.collars[name]) for name in model.list_members(herd["id"]))
     counts["no_fence"] = not model.get_current_move(model.herd_keys[herd["id"]]).fence
     expected = next((each for each in ("needs_attention", "waiting", "no_fence") if counts[each]), "ready")
     actual = herd["readiness"], herd["waiting_count"], herd["attention_count"]
-    return actual == (expected, counts["waiting"], counts["needs_attention"])
+    require_equal("readiness", herd["id"], actual, (expected, counts["waiting"], counts["needs_attention"]))
 
 
-async def _recheck_readiness(world, ranch, herd_id):
-    """A batch of contacts may have been written between the two lists."""
-    await asyncio.sleep(2 * CONTACT_WRITE_DELAY_S)
+async def _recheck_herd(world, ranch, herd_id):
+    """A report that was still in a batch of contacts can be missing from either list."""
+    await world.wait_for_contacts()
+    world.counts["herds read again"] += 1
     herd = await world.require_success(ranch, "GET", f"/herds/{herd_id}")
     collars = (await world.require_success(ranch, "GET", "/collars", herd_id=herd_id))["items"]
     ranch.collars |= {collar["dev_eui"]: collar for collar in collars}
-    if not _has_expected_readiness(ranch, herd):
-        counts = {key: value for key, value in herd.items() if key.endswith("_count")}
-        raise MismatchError(f"readiness {herd['readiness']}", f"{herd_id} has {counts} for {collars}")
+    _check_readiness(ranch, herd)
+    _check_progress(world, ranch, herd)

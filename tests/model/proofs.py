@@ -1,6 +1,8 @@
 """Compares signed proofs with the model's snapshots, and their receipts with what the collars enforced."""
 
+from bisect import bisect
 from math import inf
+from operator import attrgetter, itemgetter
 
 from cuesta.checker.model.comparison import MismatchError, require_equal, require_fence
 from cuesta.client.transport import Request
@@ -8,6 +10,9 @@ from cuesta.proof.verification import InvalidProofError, verify_receipts, verify
 from cuesta.protocol.fence import Fence
 from cuesta.simulator.run.recorder import convert_to_geojson
 from tests.model.world import SHAPES
+
+_EDIT_PROOF_COUNT = 3
+_get_assignment_fields = itemgetter("dev_eui", "animal_id", "herd_id", "version", "due_from")
 
 
 async def check_proof(world, step):
@@ -22,6 +27,7 @@ async def check_proof(world, step):
         raise MismatchError(f"proof was refused with {reply.refusal}", reply.text)
     entries = [] if reply.refusal else await _verify_proof(world, reply)
     incidents = [] if reply.refusal else reply.json["statement"].get("incidents", [])
+    periods = [] if reply.refusal else reply.json["statement"]["periods"]
     for snapshot in snapshots:
         due_entries = [
             each
@@ -30,10 +36,12 @@ async def check_proof(world, step):
         ]
         names = _list_subjects(ranch.model, snapshot, step)
         _check_instant(snapshot, due_entries, names)
+        _check_periods(ranch, snapshot, periods, names)
         for name in names:
             _check_enforced_version(world, ranch, name, entries, incidents, snapshot.now_s)
-    if step.subject == "dev_eui" and not reply.refusal:
-        _check_escapes(ranch, step.value, incidents, snapshots[0].now_s, snapshots[-1].now_s)
+    _check_escapes(ranch, step, incidents, snapshots)
+    _check_incident_causes(world, incidents)
+    await _check_edit_proofs(world, ranch, entries)
     for entry in due_entries if snapshots[-1].now_s > world.now_s - 1 and not world.backend_lag_s else ():
         is_confirmed = entry["version"] == ranch.collars[entry["dev_eui"]]["confirmed_version"]
         if is_confirmed and not entry["receipts"]:
@@ -41,7 +49,7 @@ async def check_proof(world, step):
 
 
 async def _verify_proof(world, reply):
-    """Return the proof's assignments, each with its edit's `geometry`."""
+    """Return the proof's assignments, each with its `edit_id` and that edit's `geometry`."""
     public_key = bytes.fromhex((await world.send_request(Request("GET", "/v1/proof-key"))).json["public_key"])
     try:
         statement = verify_signature(reply.text.encode(), public_key).statement
@@ -55,7 +63,7 @@ async def _verify_proof(world, reply):
             if any(receipt["kind"] == "confirmed" for receipt in entry["receipts"]):
                 enforced = world.devices[entry["dev_eui"]].geometries.get(entry["version"], "no such version")
                 require_equal("proof's receipt", str(entry), geometry, enforced)
-            entries.append(entry | {"geometry": geometry})
+            entries.append(entry | {"geometry": geometry, "edit_id": edit["id"]})
     return entries
 
 
@@ -77,27 +85,66 @@ def _check_enforced_version(world, ranch, name, entries, incidents, time_s):
     ):
         return  # The proof says that a restore can have lost the fence.
     world.counts["enforced versions in proofs"] += 1
-    listed = [
-        entry
-        for entry in entries
-        if entry["dev_eui"] == name and entry["geometry"] == device.geometries[version]
-    ]
-    if not any(
-        _is_in_period(ranch, each["possible_from"], each["possible_until"], time_s) for each in listed
-    ):
-        detail = f"{name} enforced version {version} at {time_s} s, for which the proof has {listed}"
-        raise MismatchError("proof omits the enforced fence", detail)
-
-
-def _check_escapes(ranch, name, incidents, start_s, end_s):
-    incidents = [each for each in incidents if each["kind"] == "escaped"]
-    for time_s in (time_s for each, time_s in ranch.escapes if each == name and start_s <= time_s <= end_s):
+    world.counts["open fences in proofs"] += len(open_geometries := device.get_open_geometries(time_s))
+    for kind, geometry in [
+        ("enforced", device.geometries[version]),
+        *(("open", each) for each in open_geometries),
+    ]:
+        listed = [entry for entry in entries if entry["dev_eui"] == name and entry["geometry"] == geometry]
         if not any(
-            _is_in_period(ranch, each["started_at"], each["ended_at"], time_s + 0.5) for each in incidents
+            _is_in_period(ranch, each["possible_from"], each["possible_until"], time_s) for each in listed
+        ):
+            detail = f"{name} enforced version {version} at {time_s} s, for which the proof has {listed}"
+            raise MismatchError(f"proof omits the {kind} fence", detail)
+
+
+async def _check_edit_proofs(world, ranch, entries):
+    """An edit's proof has each assignment that `entries` state as due or possible, from the same time."""
+    entries = [entry for entry in entries if entry["due_from"] or entry["possible_from"]]
+    for edit_id in list(dict.fromkeys(entry["edit_id"] for entry in entries))[-_EDIT_PROOF_COUNT:]:
+        reply = await world.send_json(ranch, "GET", "/proof", edit_id=edit_id)
+        require_equal("refusal of an edit's proof", edit_id, reply.refusal, None)
+        listed = list(map(_get_assignment_fields, await _verify_proof(world, reply)))
+        for entry in entries:
+            if entry["edit_id"] == edit_id and _get_assignment_fields(entry) not in listed:
+                raise MismatchError("edit's proof omits an assignment", f"{entry} is not among {listed}")
+        world.counts["proofs of edits"] += 1
+
+
+def _check_periods(ranch, snapshot, periods, names):
+    actual = [
+        (each["dev_eui"], each["animal_id"], each["herd_id"])
+        for each in periods
+        if _is_in_period(ranch, each["started_at"], each["ended_at"], snapshot.now_s)
+    ]
+    collars = {name: snapshot.collars[name] for name in sorted(names)}
+    expected = [(name, collar.animal_id, snapshot.get_herd_id(collar)) for name, collar in collars.items()]
+    require_equal("proof's periods", f"the proof at {snapshot.now_s} s", sorted(actual, key=str), expected)
+
+
+def _check_escapes(ranch, step, incidents, snapshots):
+    """A proof has each escape of a collar that was its subject both before and after the report."""
+    for name, time_s in ranch.escapes:
+        index = bisect(snapshots, time_s, key=attrgetter("now_s"))
+        if not 0 < index < len(snapshots) or any(
+            name not in _list_subjects(ranch.model, each, step) for each in snapshots[index - 1 : index + 1]
+        ):
+            continue
+        if not any(
+            (each["dev_eui"], each["kind"]) == (name, "escaped")
+            and _is_in_period(ranch, each["started_at"], each["ended_at"], time_s + 0.5)
+            for each in incidents
         ):
             raise MismatchError(
                 "proof omits an escape", f"{name} escaped at {time_s} s, but it has {incidents}"
             )
+
+
+def _check_incident_causes(world, incidents):
+    for incident in incidents:
+        uplinks = world.devices[incident["dev_eui"]].delivered_uplinks
+        if incident["kind"] == "escaped" and all(each.report.containment != "escaped" for each in uplinks):
+            raise MismatchError("proof has an escape that was never reported", str(incident))
 
 
 def _list_subjects(present, snapshot, step):

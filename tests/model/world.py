@@ -1,7 +1,9 @@
 """Two ranches on a real backend, their collars, their clocks, and the model of each."""
 
+import asyncio
 import json
 import re
+import time
 from collections import Counter
 from dataclasses import dataclass, field
 from functools import partial
@@ -51,6 +53,10 @@ class Ranch:
     judge: ContainmentJudge = field(default_factory=lambda: ContainmentJudge(SHAPES))
     escapes: list = field(default_factory=list)  # This holds the collar and the time of each reported escape.
     events: list = field(default_factory=list)  # These events have been read.
+    checked_event_count: int = 0
+    recent_models: list = field(default_factory=list)  # These are the states since events were last checked.
+    release_authors: list = field(default_factory=list)  # These saved the releases since the latest restore.
+    restored_release_count: int = 0  # The latest restore brought back this many `ranch_released` events.
     # This maps each collar to the inputs of its last compared plan.
     checked_plans: dict = field(default_factory=dict)
 
@@ -62,6 +68,7 @@ class World:
         self.now_s = 0
         self.backend_lag_s = self.network_offset_s = 0
         self.prune_cutoff_s = self.restored_s = -inf
+        self.contacts_written_at = -inf  # By this monotonic time, the node has written every report.
         self.ranches = [Ranch(ranch_id, Translator(ranch_id, SHAPES, self.epoch)) for ranch_id in RANCH_IDS]
         self.assignments = AssignmentLog()
         self.counts = Counter()
@@ -85,6 +92,7 @@ class World:
 
     def _check_animal(self, name, time_s):
         observation = self.devices[name].build_observation(time_s)
+        self.devices[name].record_open_geometries(time_s, observation.open_geometries)
         self.traces.record_observation(name, self.devices[name].position, observation)
         for ranch in self.ranches:
             for finding in ranch.judge.check_observation(ranch.model, name, observation):
@@ -133,6 +141,13 @@ class World:
                 events = await self.list_events(ranch)
                 self.devices[name].reset_reports(events[-1]["sequence"] if events else 0)
 
+    @property
+    def has_unwritten_contacts(self):
+        return time.monotonic() < self.contacts_written_at
+
+    async def wait_for_contacts(self):
+        await asyncio.sleep(max(self.contacts_written_at - time.monotonic(), 0))
+
     async def list_events(self, ranch):
         while True:
             after = ranch.events[-1]["sequence"] if ranch.events else 0
@@ -143,6 +158,7 @@ class World:
 
     def set_model(self, ranch, model):
         ranch.model = model
+        ranch.recent_models.append(model)
         self.assignments.record_plans(model)
 
     def advance_time(self, duration_s):
@@ -154,6 +170,7 @@ class World:
         for ranch in self.ranches:
             ranch.snapshots += (ranch.model.advance_time(start_s + duration_s // 2 + 0.5),)
             ranch.model = ranch.model.advance_time(self.now_s)
+            ranch.recent_models.append(ranch.model)
 
     def set_backend_lag(self, lag_s):
         self.backend_lag_s = lag_s

@@ -40,13 +40,13 @@ class OperationGenerator:
             self._draw_individual_edit: 14,
             self._draw_transit: 7,
             self._draw_plan: 6,
-            self._draw_cancellation: 7,
+            self.draw_cancellation: 7,
             self._draw_edit_undo: 8,
             lambda: operations.UndoChange(label, self._draw_change_label()): 9,
-            self._draw_rejoining: 4,
+            self.draw_rejoining: 4,
             lambda: operations.ReleaseRanch(label): 2,
             lambda: operations.UndoRelease(label): 12 if is_released else 1,
-            self._draw_regrouping: 18,
+            self.draw_regrouping: 18,
         }
         return self.stream.choices(list(weights), list(weights.values()))[0]()
 
@@ -137,7 +137,7 @@ class OperationGenerator:
         moves |= {self._draw_time(): self._draw_shape() for _ in range(self.stream.randrange(4))}
         return operations.ReplacePlan(self.label, herd_id, tuple(sorted(moves.items())))
 
-    def _draw_cancellation(self) -> Operation:
+    def draw_cancellation(self) -> Operation:
         names = [move.name for key in self.ranch.timelines for move in self.ranch.list_pending_moves(key)]
         return operations.CancelEdit(self.label, self.stream.choice([*names, self._draw_change_label()]))
 
@@ -147,14 +147,14 @@ class OperationGenerator:
         names = sorted(name for name in names if name.startswith(f"{label}.")) or [label]
         return operations.UndoEdit(self.label, self.stream.choice(names), self.stream.choice(_POLICIES))
 
-    def _draw_rejoining(self) -> Operation:
+    def draw_rejoining(self) -> Operation:
         ranch = self.ranch
         dev_euis = [
             dev_eui for dev_eui, collar in ranch.collars.items() if ranch.timelines[collar.timeline_key]
         ]
         return operations.RejoinHerd(self.label, self.draw_dev_euis(dev_euis))
 
-    def _draw_regrouping(self) -> Operation:
+    def draw_regrouping(self) -> Operation:
         label = self.label
         herd_id = self.draw_herd_id()
         other_id = self.draw_herd_id()
