@@ -11,6 +11,7 @@ from tests.support.node_harness import start_harness
 
 
 class ClusterNode:
+    contact_write_timeout_s = 10.0  # Other load on the machine can delay a real node.
     handle_queue_request = handle_multicast_request = None
 
     def __init__(self, harness, clock):

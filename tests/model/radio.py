@@ -11,7 +11,6 @@ from cuesta.simulator.world.messages import QueueResponse
 from tests.model.escapes import check_accepted_uplink
 from tests.model.groups import GroupLog
 
-_CONTACT_WRITE_TIMEOUT_S = 1.2  # A node starts to write its batch of contacts every 0.5 s.
 _ROUND_S = ROUND_MS // 1000
 
 
@@ -73,7 +72,7 @@ class Radio:
             "POST", f"/v1/webhooks/tts/{ranch.id}", {}, headers, body
         )
         world.counts["uplinks"] += 1
-        world.contacts_written_at = time.monotonic() + _CONTACT_WRITE_TIMEOUT_S
+        world.contacts_written_at = time.monotonic() + world.node.contact_write_timeout_s
         world.traces.add_line(name, world.now_s, "uplink", str(tuple(uplink.report)))
         if status >= 300:
             raise MismatchError(f"webhook status {status}", f"{name}: {text}")

@@ -3,7 +3,9 @@
 from cuesta.checker.model.operations import CancelEdit, ReleaseRanch, ReplacePlan, SaveEdit, UndoRelease
 from tests.model import steps
 from tests.model.backend import start_backend
-from tests.model.runner import parse_steps
+from tests.model.cluster_node import start_cluster_node
+from tests.model.generator import RegroupingStepGenerator
+from tests.model.runner import Sequence, parse_steps
 from tests.model.steps import Converge, Operate
 
 FIRST_EDIT = Operate(SaveEdit("first", "cows", shape="A"))
@@ -174,6 +176,27 @@ async def test_random_sequences_follow_the_model(tmp_path):
         counts = await backend.run_seeds(range(3), step_count=70, minimization_timeout_s=60)
     assert counts["failures"] == 0
     assert min(counts["operations"], counts["uplinks"]) > 100
+
+
+async def test_sequences_with_frequent_regroupings_follow_the_model(tmp_path):
+    async with start_backend(tmp_path) as backend:
+        counts = await backend.run_seeds(range(2), 70, 60, RegroupingStepGenerator)
+    assert counts["failures"] == 0
+    assert min(counts["ReleaseRanch saved"], counts["TransferCollar"], counts["proofs of edits"]) > 0
+
+
+async def test_operations_follow_the_model_through_the_http_server_and_the_api_workers(tmp_path):
+    """The sequence has no uplinks, because the time at which a real node writes them varies."""
+    step_types = (
+        steps.Operate | steps.InterruptReview | steps.TransferCollar | steps.CheckProof | steps.AdvanceTime
+    )
+    async with start_cluster_node(tmp_path) as node:
+        sequence = Sequence(node)
+        generator = RegroupingStepGenerator(sequence.world, seed=0)
+        drawn_steps = (generator.draw_step() for _ in range(120))
+        result = await sequence.run_steps(step for step in drawn_steps if isinstance(step, step_types))
+    assert result.error is None, result.format_failure()
+    assert result.counts["operations"] > 40
 
 
 async def test_printed_steps_replay_with_the_same_responses_at_the_same_times(tmp_path):

@@ -54,6 +54,7 @@ class VirtualNode:
     """The system clock and the database's clock show the simulated time. The monotonic clock is virtual."""
 
     epoch = 1_800_000_000
+    contact_write_timeout_s = 1.2  # A node starts to write its batch of contacts every 0.5 s.
     admin_token = _SETTINGS.admin_token
     webhook_token = _SETTINGS.webhook_token
     fleet_key = _SETTINGS.fleet_key
