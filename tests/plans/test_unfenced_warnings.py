@@ -3,9 +3,11 @@
 import pytest
 
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
-from tests.support.api import allocate_dev_euis
+from cuesta.protocol.fence import MAX_PREDECESSOR_COUNT
+from tests.support.api import HERD_ID, allocate_dev_euis
 from tests.support.live_herd import create_live_herd
-from tests.support.risks import list_codes, save_road
+from tests.support.risks import deliver_plan, list_codes, save_road
+from tests.support.shapes import make_polygon, make_rectangle
 
 
 @pytest.fixture
@@ -25,6 +27,27 @@ async def test_report_without_a_position_does_not_count_as_an_entry(herd, is_sma
         herd.move_animals(None)
     await herd.deliver(round_count=1)
     assert {"animals_outside", "hazard_on_route"} <= set(list_codes(await herd.farmer.move("B")))
+
+
+async def test_escape_from_the_previous_fence_does_not_count_as_an_entry(herd):
+    herd.move_animals("West")
+    await herd.deliver()
+    await herd.farmer.move("B", handover=False)
+    await herd.deliver()
+    assert "animals_outside" in list_codes(await herd.farmer.get_herd())
+    assert "animals_outside" in list_codes(await herd.farmer.move("C"))
+
+
+@pytest.mark.parametrize("pen_count", [MAX_PREDECESSOR_COUNT, MAX_PREDECESSOR_COUNT + 1])
+async def test_move_from_more_fences_than_a_handover_can_name_warns(farmer, pen_count):
+    dev_euis = allocate_dev_euis(pen_count)
+    await farmer.post("/collars", {"collars": [{"dev_eui": each, "herd_id": HERD_ID} for each in dev_euis]})
+    for index, dev_eui in enumerate(dev_euis):
+        geometry = make_polygon(make_rectangle(0, 200, 200, 300 + 10 * index))
+        await farmer.post("/edits", {"dev_euis": [dev_eui], "geometry": geometry})
+    await deliver_plan(farmer, (100, 250))
+    codes = list_codes(await farmer.post("/rejoin", {"dev_euis": dev_euis}))
+    assert codes == (["no_handover"] if pen_count > MAX_PREDECESSOR_COUNT else [])
 
 
 async def test_invalid_fix_of_a_contained_animal_causes_no_warning(herd):

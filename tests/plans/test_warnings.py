@@ -203,6 +203,13 @@ async def test_fencing_a_released_herd_names_its_suspended_moves(farmer):
     assert (warning["code"], warning["moves"]) == ("drops_suspended_moves", suspended)
 
 
+async def test_plan_that_is_copied_from_a_distant_herd_needs_confirmation(farmer, collars):
+    await farmer.post("/herds", {"id": "cows", "dev_euis": collars[2:]})
+    await farmer.ranch.report_contact(collars[2], (25_000, 100))
+    plan = await save_plan(farmer, ["B"])
+    await farmer.send("PUT", "/herds/cows/plan", {"moves": plan["moves"]}, refusal="far_from_herd")
+
+
 async def test_release_reaches_a_retired_collar_until_it_is_undone(farmer, collars):
     for dev_eui in collars[:2]:
         retirement = await farmer.send("DELETE", f"/collars/{dev_eui}")

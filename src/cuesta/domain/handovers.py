@@ -101,6 +101,18 @@ def covers_holding(version: VersionFence, holding: Holding) -> bool:
     return set(joining) <= set(version.handover.predecessors)
 
 
+def list_excess_origins(holdings: Holdings, fence: Fence) -> list[Fence]:
+    """Return the enforced fences for which the predecessors of a due move to `fence` can have no room."""
+    counts: Counter[Fence] = Counter()
+    for group in holdings.groups:
+        counts.update(dict.fromkeys(group.holding.enforced[-1:], len(group.dev_euis)))
+    if len(counts) <= MAX_PREDECESSOR_COUNT:
+        return []
+    joining = _select_joining((each for each, _ in counts.most_common()), fence)
+    excess_count = max((counts[each] for each in joining[MAX_PREDECESSOR_COUNT:]), default=0)
+    return [each for each in joining if counts[each] <= excess_count]
+
+
 def _add_origins(
     origins: _Origins,
     route: Route,

@@ -2,8 +2,9 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from functools import cache
+from functools import cache, partial
 
+from cuesta.domain.handovers import list_excess_origins
 from cuesta.domain.holdings import Holding, list_open_fences_after, may_lose_handover
 from cuesta.domain.openings import has_walkable_opening
 from cuesta.geometry.hazards import HazardHit, HazardIndex, exclude_hazards
@@ -52,6 +53,7 @@ class WalkAssessor:
             )
         )
         self._select_incapable = cache((incapable | circumstances.uncertain_dev_euis).intersection)
+        self._list_excess_origins = cache(partial(list_excess_origins, circumstances.holdings))
 
     def assess_pending_move(
         self, origin: Fence, move: MoveContent, dev_euis: frozenset[str]
@@ -130,7 +132,11 @@ class WalkAssessor:
                 yield _HANDOVER_STAYS_OPEN
             return
         risk = _find_missing_handover(origins[0], move)
-        is_refused = holding.enforced and holding.active != fence and not open_fences
+        is_refused = (
+            holding.enforced
+            and holding.active != fence
+            and (not open_fences or holding.enforced[-1] in self._list_excess_origins(fence))
+        )
         if not (risk or is_refused or not holding.supports_handover or may_lose_handover(holding, fence)):
             return
         for origin in origins:

@@ -54,6 +54,7 @@ class Drafter:
     hazards: HazardIndex
     paddocks: Mapping[str, FeatureRecord]
     accepts_far_fence: bool
+    herd_key: str = ""  # The pending moves of this herd have already been checked.
     _warning_cache: dict[Fence, list[dict[str, Any]]] = field(default_factory=dict)
 
     def resolve_time(self, time: datetime | None) -> int | None:
@@ -91,14 +92,12 @@ class Drafter:
             paddock_id=paddock_id or self._find_paddock_id(fence, paddock_name),
         )
         if source and source.fence == fence and (source.activate_at or 0) > self.now:
-            # The move is kept or rescheduled.
             given = request.model_fields_set
-            inherited = {name: getattr(source, name) for name in {"urgent", "handover"} - given}
-            return replace(
-                draft,
-                warnings=[each for each in source.warnings if each["code"] in _DRAWING_CODES],
-                **inherited,
-            )
+            draft = replace(draft, **{name: getattr(source, name) for name in {"urgent", "handover"} - given})
+            if source.herd_key == self.herd_key:  # The move is kept or rescheduled.
+                return replace(
+                    draft, warnings=[each for each in source.warnings if each["code"] in _DRAWING_CODES]
+                )
         return self.add_warnings(draft)
 
     def _find_paddock_id(self, fence: Fence, name: str | None) -> str | None:
@@ -173,6 +172,9 @@ async def prepare_plan(
     async with context.read_ranch(ranch_id) as ranch:
         drafter = await load_drafter(ranch, request, request.moves, herd_id)
         sources = await fetch_edits(ranch, [move.id for move in request.moves if move.id])
+        if sources:
+            plans = await load_plans(ranch, [herd_id], with_collars=False)
+            drafter = replace(drafter, herd_key=plans.get_herd(herd_id).key)
 
     def build_draft(move: PlanMove) -> EditDraft:
         if move.id is not None and move.id not in sources:

@@ -38,7 +38,7 @@ _CLAIM_UNFENCED_PERIODS = f"""
             AND {_IS_UNCHECKED} AND {IS_REPORT_CURRENT} AND {IS_UNENFORCED}
             AND ({REPORTED_CONTAINMENT} = {Containment.NOT_ENTERED} OR reported_version < confirmed_version)
         RETURNING c.dev_eui, ranch_id, cohort_id, seen_at, longitude, latitude, reported_version, CASE
-            WHEN containment = {Containment.NO_FENCE} THEN 'storage_lost'
+            WHEN {REPORTED_CONTAINMENT} = {Containment.NO_FENCE} THEN 'storage_lost'
             WHEN {HAS_FIX_WHILE_UNFENCED} THEN 'not_entered'
             ELSE 'no_valid_fix'
         END AS cause

@@ -6,6 +6,7 @@ A state has a row for as long as it holds, and yields one event after it has hel
 from cuesta.domain.status import SILENCE_S
 from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE
 from cuesta.protocol.report import Containment, HandoverState
+from cuesta.storage.collars.collar_states import REPORTED_CONTAINMENT
 from cuesta.storage.connection.database import Database
 from cuesta.storage.gateways import links
 from cuesta.storage.ranches.event_log import NewEvent, append_events
@@ -31,7 +32,7 @@ _UPDATE_CONDITIONS = f"""
                     WHERE gateway_id = c.gateway_id AND g.last_seen_at < now - {links.SILENCE_S} OFFSET 0
                 )),
             ('animal_not_entered', {ENTRY_TIMEOUT_S},
-                (containment = {Containment.NOT_ENTERED} OR handover <> {HandoverState.NONE})
+                ({REPORTED_CONTAINMENT} = {Containment.NOT_ENTERED} OR handover <> {HandoverState.NONE})
                     AND NOT is_unheard, true),
             ('battery_low', 0, battery_percent <= {RECHARGED_BATTERY_PERCENT},
                 battery_percent <= {LOW_BATTERY_PERCENT})

@@ -10,7 +10,7 @@ from cuesta.protocol.capabilities import NO_CAPABILITIES, Capabilities
 from cuesta.protocol.fence import NO_FENCE, Fence, Point
 from cuesta.protocol.report import Containment, HandoverState
 from cuesta.risk.inputs import MoveContent
-from cuesta.storage.collars.collar_states import JOIN_CONTACTS
+from cuesta.storage.collars.collar_states import JOIN_CONTACTS, REPORTED_CONTAINMENT
 from cuesta.storage.collars.groups import ANIMAL_COLUMNS, GROUP_ANIMALS, AnimalGroup, parse_animal_group
 from cuesta.storage.plans.contents import fetch_contents
 from cuesta.storage.plans.possible_versions import PossibleVersion, fetch_possible_versions
@@ -31,11 +31,11 @@ _REPORTS = f"""
         CASE
             WHEN lost_version = active_version OR reported_version > active_version THEN false
             WHEN reported_version IS DISTINCT FROM active_version THEN NULL
-            WHEN containment = {Containment.CONTAINED} OR handover > 0 THEN true
+            WHEN latest_containment = {Containment.CONTAINED} OR handover > 0 THEN true
             -- An escape can have begun under an earlier version.
-            WHEN containment = {Containment.ESCAPED} AND position_at >= confirmed_at THEN true
+            WHEN latest_containment = {Containment.ESCAPED} AND position_at >= confirmed_at THEN true
             -- A collar without a valid fix reports the same, so an earlier fix under this version decides.
-            WHEN containment = {Containment.NOT_ENTERED}
+            WHEN latest_containment = {Containment.NOT_ENTERED}
                 AND (position_at < seen_at AND position_at >= confirmed_at) IS NOT TRUE THEN false
         END AS has_entered
     FROM collars c {JOIN_CONTACTS}, LATERAL (
@@ -50,7 +50,7 @@ _REPORTS = f"""
             WHEN reported_version < active_version OR (handover > 0 AND position_at < confirmed_at) THEN NULL
             WHEN handover > 0 AND active_version > confirmed_version AND position_at < reported_at THEN NULL
             ELSE handover
-        END AS open_count
+        END AS open_count, {REPORTED_CONTAINMENT} AS latest_containment
     ) AS open
 """
 
