@@ -10,7 +10,7 @@ from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.common.output import print_table
 from cuesta.cli.common.session import parse_time
 from cuesta.cli.operations.direct_connection import DatabaseUrlOption, run_operation
-from cuesta.reconciler.airtime.ledger import LEASE_CHARGE_DURATION_S
+from cuesta.domain.airtime import LEASE_CHARGE_DURATION_S
 from cuesta.storage.connection.database import Database
 from cuesta.storage.maintenance.lost_collars import list_lost_collars
 from cuesta.storage.maintenance.restored_airtime import backdate_airtime_loss, fetch_airtime_lost_at

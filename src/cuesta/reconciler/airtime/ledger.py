@@ -17,7 +17,6 @@ from cuesta.domain.airtime import (
     AirtimeReport,
     Charge,
 )
-from cuesta.domain.airtime import LEASE_CHARGE_DURATION_S as LEASE_CHARGE_DURATION_S
 from cuesta.lorawan.duty_cycle import HOUR_S
 from cuesta.lorawan.regions import SubBand
 from cuesta.reconciler.airtime.assumptions import STATISTICS_DELAY_S, Assumptions, Measurement, RecordKind
