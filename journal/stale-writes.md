@@ -62,6 +62,10 @@ A fourth tester paused a node together with its clocks, as some hypervisors do, 
 compares the database's clock with the node's prediction from before the request, which costs one statement.
 `tests/reproductions/test_suspended_machine_saves_stale_write.py` shows that.
 
+On a busy machine, 3 of 200 tests then got `stale_attempt` with nothing paused. A node's first probe had counted as the end of a pause,
+and so had a stall before its port opened. Neither does now. A stall of up to 5 s does not count either if the kernel's scheduler
+statistics show that the node was running or runnable. `tests/server/test_stalled_writes.py` shows these.
+
 ## Tests
 
 The last four tests of `tests/api/test_delayed_attempts.py`, and the last five of `tests/server/test_takeover.py`.

@@ -61,7 +61,11 @@ class ConsoleRanch:
     def call_api(self, method, path, token=None, **body):
         url = f"{self._backend.cluster.url}/v1/ranches/{self.id}{path}"
         headers = {"Authorization": f"Bearer {token or self.admin_token}"}
-        response = self._http.fetch(url, method=method, headers=headers, data=body or None)
+        for _ in range(30):
+            response = self._http.fetch(url, method=method, headers=headers, data=body or None)
+            if response.status != 503 or response.json()["code"] != "stale_attempt":
+                break
+            time.sleep(1)
         assert response.ok, response.text()
         return response.json() if response.body() else None
 

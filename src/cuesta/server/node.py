@@ -264,6 +264,7 @@ class Node:
 
     async def join_cluster(self) -> None:
         """Call once the port is open."""
+        self._loop_monitor.forget_pause()
         self.is_serving = True
         self.update_owners()
         for function, interval_s in [

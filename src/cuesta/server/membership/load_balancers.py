@@ -43,6 +43,7 @@ class LoadBalancer:
         self.address = self._url.netloc
         self.is_monitored = True  # This is false from a pause until the next answered probe.
         self._heard_at = -inf
+        self._has_failed_probe = False
         self._pause = NO_PAUSE
         self._resumption_stamp = -inf
         self._tls_context = None
@@ -65,19 +66,20 @@ class LoadBalancer:
                     async with asyncio.timeout(SILENCE_TIMEOUT_S):
                         await reader.readuntil(b"\r\n\r\n")
                         self.record_stamp(float(await reader.readline()))
-                    self.is_monitored = True
+                    self.is_monitored, self._has_failed_probe = True, False
                     await asyncio.sleep(PROBE_INTERVAL_S)
         except ConnectionRefusedError:  # A load balancer that is not running holds no request.
-            self._heard_at = time.monotonic()
+            self._heard_at, self._has_failed_probe = time.monotonic(), False
         except (OSError, EOFError, ValueError):
-            return
+            self._has_failed_probe = True
 
     def record_stamp(self, forwarded_at: float) -> Pause | None:
         """Record that it runs. Return the pause in which a request with that stamp can have waited."""
         now = time.monotonic()
-        if self.is_monitored and now - self._heard_at > SILENCE_TIMEOUT_S:
+        is_first_probe = self._heard_at == -inf and not self._has_failed_probe
+        if self.is_monitored and not is_first_probe and now - self._heard_at > SILENCE_TIMEOUT_S:
             self.is_monitored = False
-            self._pause = Pause(self._heard_at, now)
+            self._pause = Pause(self._heard_at, now, self._has_failed_probe)
             self._resumption_stamp = forwarded_at
         self._heard_at = now
         # The stamp identifies a request that was first sent to an unresponsive node.

@@ -2,7 +2,8 @@
 
 import time
 from collections.abc import Callable
-from math import inf
+from math import inf, nan
+from pathlib import Path
 from typing import NamedTuple
 
 from cuesta.server.observability.logs import logger
@@ -10,18 +11,28 @@ from cuesta.server.overload import HEARTBEAT_INTERVAL_S, SILENCE_TIMEOUT_S, TICK
 from cuesta.server.webhooks.queue import WebhookQueue
 
 _MIN_PAUSE_S = SILENCE_TIMEOUT_S - HEARTBEAT_INTERVAL_S
+_MAX_BUSY_STALL_S = 5.0  # After a longer stall, a client can have given up.
 # A mean covers about half a second.
 _SAMPLE_WEIGHT = 0.1
 
 
 class Pause(NamedTuple):
-    """Both fields are values of time.monotonic()."""
+    """Both times are values of time.monotonic()."""
 
     started_at: float
     ended_at: float
+    is_certain: bool = True  # Otherwise a busy machine explains it.
 
 
 NO_PAUSE = Pause(-inf, -inf)
+
+
+def _read_runnable_time_s() -> float:
+    """Return the time for which the main thread has run, or has waited for a CPU."""
+    try:
+        return sum(map(int, Path("/proc/self/schedstat").read_bytes().split()[:2])) / 1e9
+    except OSError:
+        return nan
 
 
 class LoopMonitor:
@@ -42,6 +53,7 @@ class LoopMonitor:
         self._on_pause = on_pause
         self._ticked_at = time.monotonic()
         self._pause = NO_PAUSE
+        self._runnable_time_s = _read_runnable_time_s()  # This is the value at the latest tick.
 
     @property
     def is_busy(self) -> bool:
@@ -58,15 +70,27 @@ class LoopMonitor:
         if self.is_overloaded:
             self.disturbed_at = now
         self._ticked_at = now
+        self._runnable_time_s = _read_runnable_time_s()
 
     def get_latest_pause(self) -> Pause:
         self.detect_pause(time.monotonic())
         return self._pause
 
+    def forget_pause(self) -> None:
+        """Call when the port opens. No request can have waited in an earlier pause."""
+        self.detect_pause(time.monotonic())
+        self._pause = NO_PAUSE
+
     def detect_pause(self, now: float) -> None:
         """Call before using ranch state: a resumed process can read requests before its timers run."""
         if (pause_s := now - self._ticked_at) > _MIN_PAUSE_S:
             logger.warning("node_resumed", pause_s=round(pause_s, 3))
-            self._pause = Pause(self._ticked_at, now)
+            was_busy = _read_runnable_time_s() - self._runnable_time_s > pause_s / 2
+            # A write can still be in progress from before the previous pause.
+            follows_pause = (
+                self._pause.is_certain and self._ticked_at - self._pause.ended_at < _MAX_BUSY_STALL_S
+            )
+            is_certain = not was_busy or follows_pause or pause_s > _MAX_BUSY_STALL_S
+            self._pause = Pause(self._ticked_at, now, is_certain)
             self._ticked_at = self.disturbed_at = now
             self._on_pause(pause_s)

@@ -42,15 +42,24 @@ async def determine_arrival(scope: Scope, node_pause: Pause, load_balancers: Loa
 
     pause = node_pause if read_at - node_pause.ended_at <= BACKLOG_DURATION_S else None
     stamp = Stamp.parse_headers(headers)
-    if stamp is None or not follows_pause(stamp.forwarded_at - clock_offset_s, pause):
-        return Arrival(read_at, was_paused=not follows_pause(sent_at, pause))
-    pause = await load_balancers.find_pause(stamp, default=pause)
-    if pause is None or follows_pause(sent_at, pause):
+    may_be_new_release = False
+    if stamp and follows_pause(stamp.forwarded_at - clock_offset_s, pause):
+        pause = await load_balancers.find_pause(stamp, default=pause)
+        may_be_new_release = scope["path"].endswith("/release")
+    if pause is None or follows_pause(sent_at, pause) or _is_due_to_load(pause, node_pause):
         return Arrival(read_at)
-    if scope["path"].endswith("/release") and not pause.started_at <= sent_at <= pause.ended_at:
+    if may_be_new_release and not pause.started_at <= sent_at <= pause.ended_at:
         # A missing or wrong Attempt-Time is no reason to refuse a release.
         return Arrival(read_at, max_wait_s=read_at - pause.started_at - PROBE_INTERVAL_S)
     return Arrival(read_at, was_paused=True)
+
+
+def _is_due_to_load(pause: Pause, node_pause: Pause) -> bool:
+    """A stall of this node also interrupts its probes, and so looks like a pause of the load balancer."""
+    if node_pause.is_certain:
+        return not pause.is_certain and node_pause.ended_at < pause.started_at
+    distance_s = abs(pause.started_at - node_pause.started_at) + abs(pause.ended_at - node_pause.ended_at)
+    return not pause.is_certain or distance_s < 2 * BACKLOG_DURATION_S
 
 
 async def find_interruption(
@@ -61,7 +70,8 @@ async def find_interruption(
     `lost_time_s` is what the database's clock has gained on this node's since before `arrival`. Only that
     shows the pause of a virtual machine whose clocks stood still.
     """
-    if arrival.was_paused or node_pause.ended_at > arrival.read_at or lost_time_s > MAX_SKEW_S:
+    was_node_paused = node_pause.is_certain and node_pause.ended_at > arrival.read_at
+    if arrival.was_paused or was_node_paused or lost_time_s > MAX_SKEW_S:
         return PAUSE_REASON
     with suppress(TimeoutError):
         async with asyncio.timeout(0):
