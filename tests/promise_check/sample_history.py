@@ -22,10 +22,9 @@ def build_record(kind, time, **fields):
 
 def build_operation(name, time, body, version=None, fences=()):
     changes = {"id": name, "created_at": format_time(time), "fences": fences}
-    response = {"version": version, "changes": changes}
-    return build_record(
-        "operation", time, name=name, key=name, body=body, target={}, status=201, response=response
-    )
+    response = {"version": version, "changes": changes | {"added_moves": [], "dropped_moves": []}}
+    request = {"key": name, "path": f"/{name}", "body": body}
+    return build_record("operation", time, name=name, target={}, status=201, response=response, **request)
 
 
 def build_attempt(time, key, status, code=None):
@@ -82,12 +81,14 @@ def build_sample_history():
         "incidents": [escape],
     }
     fence_group = {"dev_euis": [DEV_EUI], "after": {"geometry": GEOMETRY}}
+    edit = build_operation("edit", 10, {"herd_id": "cows", "geometry": GEOMETRY}, 1, [fence_group])
     records = {
         "ranch": build_record(
             "ranch", 1, members={DEV_EUI: "cows"}, event_types=["animal_outside"], is_lossy=False
         ),
+        "review": build_record("review", 9, path=edit["path"], changes=edit["response"]["changes"]),
         "attempt": build_attempt(10, "edit", 201),
-        "edit": build_operation("edit", 10, {"herd_id": "cows", "geometry": GEOMETRY}, 1, [fence_group]),
+        "edit": edit,
         "repeated attempt": build_attempt(11, "edit", 201),
         "downlink": build_record("downlink", 15, queue_length=1),
         "activation": build_record("enforcement", 15, dev_eui=DEV_EUI, version=1, rings=RINGS),

@@ -30,6 +30,7 @@ PLANTED_VIOLATIONS = {
     "check_memberships": (("escape read", "items", 0, "herd_id"), "cows"),
     "check_readiness": (("activation", "time"), 35),
     "check_change_sets": (("release", "response", "changes", "fences"), []),
+    "check_reviewed_changes": (("review", "changes", "fences"), []),
     "check_fence_removals": (("join", "target", "herd_id"), "empty"),
     "check_enforced_versions": (("removal", "version"), 0),
     "check_enforced_fences": (("activation", "time"), 5),

@@ -50,6 +50,8 @@ class PlanState:
         if body.get("scheduled_moves") != "keep":
             self.drop_later_moves(body["herd_id"], start)
         self.moves[body["herd_id"]][start] = convert_geometry(body["geometry"])
+        if body.get("individual_fences") == "replace":
+            self.pens = {key: pen for key, pen in self.pens.items() if self.members[key] != body["herd_id"]}
 
     def drop_later_moves(self, herd_id, time):
         self.moves[herd_id] = {start: rings for start, rings in self.moves[herd_id].items() if start <= time}
@@ -85,6 +87,12 @@ class PlanState:
         self.members |= {key: herd_id for key, value in self.members.items() if value in body["herd_ids"]}
         for source_id in body["herd_ids"]:
             del self.moves[source_id]
+
+    def apply_rename(self, body, herd_id):
+        self.members |= {key: body["id"] for key, value in self.members.items() if value == herd_id}
+        self.moves[body["id"]] = self.moves.pop(herd_id)
+        if herd_id in self.released_herd_ids:
+            self.released_herd_ids.add(body["id"])
 
     def apply_retirement(self, _body, dev_eui):
         del self.members[dev_eui]

@@ -49,6 +49,16 @@ class RanchClient:
         self.ranch.saved_requests.append((request, response))
         return response
 
+    def send_reviewed_operation(self, name, method, path, body=None, **target):
+        """Send a dry run and then the operation, with `expected_changes` if the dry run has succeeded."""
+        status, response = repeat_until_decided(
+            lambda: self.send_request(method, f"{path}?dry_run=true", body)
+        )
+        if status == 200:
+            path += f"?expected_changes={response['changes']['digest']}"
+            self.write_record("review", path=path, changes=response["changes"])
+        return self.send_operation(name, method, path, body, **target)
+
     def send_attempt(self, request, sent_at, timeout_s=6):
         headers = {"Idempotency-Key": request["key"], "Attempt-Time": str(sent_at)}
         status, response, response_headers = self.send_request(

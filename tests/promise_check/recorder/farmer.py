@@ -11,7 +11,11 @@ MAX_SCHEDULE_DELAY_S = 60
 class Farmer:
     def __init__(self, client):
         self.client, self.generator = client, client.generator
-        self.send_operation = client.send_operation
+
+    def send_operation(self, name, *arguments, **target):
+        if not name.startswith("release") and self.generator.random() < 0.3:
+            return self.client.send_reviewed_operation(name, *arguments, **target)
+        return self.client.send_operation(name, *arguments, **target)
 
     def run_operations(self, ends_with_release):
         for herd_id in ("cows", "heifers"):
@@ -39,8 +43,9 @@ class Farmer:
             self.merge_herds,
             self.retire_collar,
             self.reuse_collar,
+            self.rename_herd,
         ]
-        self.generator.choices(operations, [2, 2, 2, 2, 3])[0]()
+        self.generator.choices(operations, [2, 2, 2, 2, 3, 1])[0]()
 
     def release_and_undo(self):
         self.send_operation("release", "POST", "/release")
@@ -53,7 +58,10 @@ class Farmer:
     def edit_herd(self):
         policy = self.generator.choice(("keep", "cancel"))
         body = {"herd_id": self.choose_herd()["id"], "geometry": self.draw_fence(), "scheduled_moves": policy}
-        return self.send_operation("edit", "POST", "/edits", body | self.draw_optional_time("activate_at"))
+        body |= {"urgent": self.generator.random() < 0.2} | self.draw_optional_time("activate_at")
+        if "activate_at" not in body and self.generator.random() < 0.4:
+            body["individual_fences"] = "replace"
+        return self.send_operation("edit", "POST", "/edits", body)
 
     def replace_plan(self):
         herd_id, now = self.choose_herd()["id"], int(time.time())
@@ -98,6 +106,10 @@ class Farmer:
             herd_id, source_id = self.generator.sample(herd_ids, 2)
             body = {"herd_ids": [source_id], "confirm_fence_removal": self.generator.random() < 0.5}
             self.send_operation("merge", "POST", f"/herds/{herd_id}/merge", body, herd_id=herd_id)
+
+    def rename_herd(self):
+        herd_id, body = self.choose_herd()["id"], {"id": f"herd-{self.generator.getrandbits(24):x}"}
+        self.send_operation("rename", "PATCH", f"/herds/{herd_id}", body, herd_id=herd_id)
 
     def retire_collar(self):
         if len(dev_euis := self.list_collars()) > 4:

@@ -2,6 +2,7 @@
 
 import time
 
+from cuesta.cluster.faults import Fault, apply_fault
 from tests.promise_check.recorder.deployment import write_clock_offset
 from tests.reproductions.support.responses import send_request
 
@@ -27,6 +28,7 @@ def draw_fault(generator, kind, duration_s):
         "machine": (fail_service, [action, "machine", None, duration_s]),
         "overlap": (fail_node_and_primary, [action, node_index, duration_s]),
         "restart": (restart_nodes, []),
+        "ingress": (fail_ingress, [action, duration_s]),
         "link": (cut_link, [generator.choice(("database", "inbound", "network_server")), duration_s]),
         "clock": (step_clock, [generator.choice((-86400, -30, 30, 86400)), duration_s]),
     }[kind]
@@ -43,6 +45,14 @@ def fail_node_and_primary(run, action, node_index, duration_s):
     thread = run.start_thread(fail_service, run, "kill", "backend", node_index, duration_s, delay_s=1)
     fail_service(run, action, "database_primary", None, duration_s)
     thread.join()
+
+
+def fail_ingress(run, action, duration_s):
+    portal, cluster = run.deployment.portal, run.deployment.local_cluster
+    fault = Fault(action, "machine", cluster.config.machine_count, tuple(cluster.ingresses))
+    portal.call(apply_fault, fault, cluster.context.network)
+    time.sleep(duration_s)
+    portal.call(cluster.recover_fault, fault)
 
 
 def restart_nodes(run):

@@ -82,6 +82,26 @@ def check_change_sets(history):
             yield stated_fence == after.get_due_fence(dev_eui, after.saved_at), details
 
 
+def summarize_changes(changes):
+    """Omit the ids, which a dry run does not reserve."""
+    fences = [(each["dev_euis"], each["after"] and each["after"]["geometry"]) for each in changes["fences"]]
+    moves = [
+        (field_name, each["herd_id"], each["activate_at"], each["collar_count"])
+        for field_name in ("added_moves", "dropped_moves")
+        for each in changes[field_name]
+    ]
+    return fences, moves
+
+
+def check_reviewed_changes(history):
+    """PLAN16: an operation with `expected_changes` saves the fences and moves of its dry run."""
+    reviewed_changes = {review["path"]: review["changes"] for review in history.records["review"]}
+    for operation in history.saved_operations:
+        if operation["response"] and (expected := reviewed_changes.get(operation["path"])):
+            is_equal = summarize_changes(operation["response"]["changes"]) == summarize_changes(expected)
+            yield is_equal, f"{operation['name']} at {operation['time']}"
+
+
 def check_fence_removals(history):
     """PLAN12: a change of herds removes no due fence without `confirm_fence_removal`."""
     for operation, before, after in list_transitions(history):
