@@ -303,3 +303,13 @@ async def test_same_fence_without_a_handover_says_that_the_previous_fence_is_sti
     herd.move_animals("B")
     await herd.deliver()
     assert (await herd.farmer.move("B", urgent=True, handover=False))["previous_geometry"] is None
+
+
+async def test_released_firmware_hands_over_from_the_open_fence_instead_of_a_cancelled_move(server):
+    """B joins both the open fence A and the cancelled move to C."""
+    async with create_live_herd(server, REFERENCE_CAPABILITIES) as herd:
+        herd.move_animals(None)  # No report shows which fence contains the animal.
+        for paddock, day, expected in [("C", 1, "A"), ("West", None, "West+A"), ("B", None, "B+West+A")]:
+            await herd.farmer.move(paddock, day=day, scheduled_moves="cancel")
+            await herd.deliver(herd.collars[:1], round_count=6)
+            assert herd.list_enforced()[0] == expected

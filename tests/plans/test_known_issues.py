@@ -12,27 +12,6 @@ from tests.support.live_herd import CENTERS, create_live_herd
 
 
 @mark_open_bug()
-async def test_released_firmware_gets_a_handover_if_only_an_open_fence_joins_the_new_one(server):
-    """P6: joining fences have a handover. B joins both the open fence A and the cancelled move to C."""
-    async with create_live_herd(
-        server, structs.replace(REFERENCE_CAPABILITIES, corrections=IS_CONTROL)
-    ) as herd:
-        herd.move_animals(None)  # No report shows which fence contains the animal.
-        await herd.farmer.move("C", day=1)
-        await herd.deliver(herd.collars[:1], round_count=6)
-        await herd.farmer.move("West", scheduled_moves="cancel")
-        await herd.deliver(herd.collars[:1], round_count=6)
-        assert herd.list_enforced()[0] == "West+A"
-        edit = await herd.farmer.move("B")
-        await herd.deliver(herd.collars[:1], round_count=6)
-        assert herd.collars[0].flash.active.version == edit["version"]
-        enforced = herd.list_enforced()[0]
-    if enforced is None:
-        raise ViolationError("the collar got no handover and enforces no fence")
-    assert enforced in ("B+A", "B+West+A")
-
-
-@mark_open_bug()
 async def test_a_report_that_was_altered_without_the_collar_key_ends_no_escape(server, monkeypatch):
     """docs/reference/time.md#escapes: an escape is shown until the collar reports the return."""
     async with create_live_herd(server, REFERENCE_CAPABILITIES) as herd:

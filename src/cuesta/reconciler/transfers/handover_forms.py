@@ -135,7 +135,7 @@ def _iterate_origins(
     inactive = [each for each in unconfirmed if each.version > active_version]
     if _may_have_open_fences(collar):
         passed = [each.fence for each in reversed(unconfirmed) if each.version < active_version]
-        inactive_fences = {each.fence for each in inactive}
+        inactive_fences = {*record.unactivated_fences, *(each.fence for each in inactive)}
         former = [fence for fence in passed if fence in record.held_fences]
         former += filter(None, [record.confirmed_fence, *passed])
         # A fence with a receipt can also be that of a stored move which has never been active.

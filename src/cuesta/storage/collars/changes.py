@@ -9,6 +9,7 @@ from bisect import bisect_right
 from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import cache
+from math import inf
 from sys import intern
 from typing import NamedTuple
 
@@ -180,6 +181,16 @@ async def _build_records(
         fences = dict.fromkeys(assignments[version].fence for version in versions if version in assignments)
         return tuple(fence for fence in fences if fence.rings)
 
+    @cache
+    def get_earliest_starts(versions: _Versions) -> dict[Fence, int]:
+        moves = [assignments[version] for version in versions if version in assignments]
+        moves.sort(key=lambda move: move.activate_at or 0, reverse=True)
+        return {move.fence: move.activate_at or 0 for move in moves}
+
+    def list_unactivated_fences(row: Record, versions: _Versions) -> tuple[Fence, ...]:
+        starts = get_earliest_starts(tuple(each for each in versions if each <= row["confirmed_version"]))
+        return tuple(fence for fence, starts_at in starts.items() if starts_at > (row["confirmed_at"] or inf))
+
     def get_confirmed_fence(row: Record) -> Fence | None:
         assignment = assignments.get(row["confirmed_version"])
         return assignment.fence if assignment and row["is_confirmed_here"] else None
@@ -197,6 +208,7 @@ async def _build_records(
             herd_id=intern(row["herd_id"]) if row["retired_at"] is None else "",
             plan_time=plan_time,
             held_fences=get_held_fences(held),
+            unactivated_fences=list_unactivated_fences(row, held) if held else (),
             capabilities=row["capabilities"] and Capabilities.from_int(row["capabilities"]),
             may_be_ahead_of_backup=row["may_be_ahead_of_backup"],
             confirmed_fence=get_confirmed_fence(row),

@@ -1,0 +1,31 @@
+# Checks that had been loosened
+
+A reviewer listed the checks of the model-based test and of the history checker that accept more than they once did. Each
+was tightened again, or compared with the promises.
+
+| Check | Result |
+|---|---|
+| Animal counts, readiness and `stored_until` are read again after 1.2 s | Tightened. The second read is allowed only within 1.2 s of an uplink, and waits only until then. Requiring them at once was wrong, because P3 says that contacts are written in batches. |
+| An unannounced walk needs an `animal_unfenced` event | Tightened. Any earlier event of the collar had counted. It must now follow the last report of containment. |
+| The model does not use the HTTP server or the API workers | One sequence of operations and proofs now does. It has no uplinks, whose timing would vary. |
+| 503 `outcome_unknown` beside an urgent operation is repeated | Kept. P1 permits that answer, an urgent operation ends the blocking session even in its commit, and the repetition is checked in full. |
+| A collar with a replayed lost version is exempt until it converges | Kept. No webhook tells the backend of that downlink before the collar's next report. |
+| A replayed escape from before a prune can raise another event | Kept. Pruning keeps only the incidents of the retained period, and P8 permits a further event if the order is undecidable. |
+| `may_still_switch` announces a removal | Kept. It applies to a collar that made the dropped first move of an unfenced herd, and the operation warned of exactly that move. |
+| A walk after a missed move, or over 8 moves behind, needs no warning | Kept. Two histories are equal up to the operation, and only in one does the collar then lose coverage. A warning in both would break the promise that a move between adjoining paddocks has none. P8 requires the herd's count and the event instead, and the model checks both. |
+| A walk is blamed only on a move that could foresee it | Kept, for the same reason. |
+| A forged report's containment may be believed | Kept. Containment has no tag, so the webhook equals a true one. |
+| A correction may leave one open fence | Kept. The protocol requires that of a collar, and P2 concerns the active version. |
+
+## A 409 that the model did not predict
+
+Seeds 21000050 and 41000006 got 409 `plan_changed` right after a dry run. The node had written a batch of contacts in
+between, which added a risk. The manual says that a review covers its risks, so the backend was right. The model now
+repeats the dry run, fails unless that has a risk which the first one lacked, and saves with the new digest.
+
+## New checks
+
+The model compares `ranch_released`, `herd_ready`, `edit_complete` and the animals' events with what collars enforced and
+reported. Proofs must have each period and open fence, and the escapes of animals and herds as well as collars. An edit's
+proof must have the assignments that a period's proof states. `--frequent-regroupings` retags, retires, reuses, transfers
+and regroups collars twice as often during a release or a handover, and also draws a herd's undo.
