@@ -139,8 +139,15 @@ async def check_unfenced_events(world, ranch):
     """Where a converged collar could not comply and no operation warned, an event says so."""
     for name, collar in ranch.collars.items():
         if ranch.judge.has_unannounced_gap(name) and collar["is_unfenced"] and collar["has_due_fence"]:
-            events = await world.list_events(ranch)
-            if not any((event["type"], event["dev_eui"]) == ("animal_unfenced", name) for event in events):
+            uplinks = world.devices[name].delivered_uplinks
+            contained_s = max(
+                (each.sent_s for each in uplinks if each.report.containment == "contained"), default=0
+            )
+            if not any(
+                (event["type"], event["dev_eui"]) == ("animal_unfenced", name)
+                and ranch.translator.parse_time(event["occurred_at"]) > contained_s
+                for event in await world.list_events(ranch)
+            ):
                 raise MismatchError("unannounced walk without an event", name)
             world.counts["unforeseeable walks"] += 1
 

@@ -1,11 +1,12 @@
 """Draws the steps of a sequence, each from the model's state after the preceding ones."""
 
+from itertools import pairwise
 from random import Random
 
 from cuesta.checker.model import operations
 from cuesta.checker.model.undo import copy_without_releases
 from cuesta.simulator.operations.generator import HERD_IDS, OperationGenerator
-from cuesta.simulator.operations.shapes import ROAD_NAMES, SHAPE_NAMES
+from cuesta.simulator.operations.shapes import ROAD_NAMES, SHAPE_NAMES, SQUARE_NAMES
 from tests.model import steps
 from tests.model.animals import DESTINATIONS
 from tests.model.devices import COLLAR_NAMES, FIRMWARES
@@ -194,7 +195,13 @@ class RestoreStepGenerator(StepGenerator):
 class RegroupingStepGenerator(StepGenerator):
     """Collars often change their name, herd, animal and ranch, above all during releases and handovers."""
 
+    def __init__(self, world, seed):
+        super().__init__(world, seed)
+        self._queued_steps = []
+
     def draw_step(self):
+        if self._queued_steps:
+            return self._queued_steps.pop(0)
         model = self._world.ranches[0].model
         is_released = any(model.get_current_move(key).release_label for key in model.herd_keys.values())
         has_handover = any(device.firmware.flash.open_fences for device in self._world.devices.values())
@@ -202,6 +209,8 @@ class RegroupingStepGenerator(StepGenerator):
         weights = {
             super().draw_step: 70,
             self._draw_proof: 8,
+            self._draw_handover: 2,
+            self._draw_herd_undo: 6,
             steps.Converge: 4,
             lambda: steps.Operate(operations.ReleaseRanch(self._create_generator().label)): 3,
             self._draw_suspended_operation: 10 * is_released,
@@ -213,6 +222,24 @@ class RegroupingStepGenerator(StepGenerator):
             * bool(model.collars),
         }
         return self._stream.choices(list(weights), list(weights.values()))[0]()
+
+    def _draw_handover(self):
+        """Draw the steps that move a herd on, while its animals stay in the previous paddock."""
+        herd_id = self._create_generator().draw_herd_id()
+        shapes = self._stream.sample(self._stream.choice(list(pairwise(SQUARE_NAMES))), 2)
+        for shape in shapes:
+            label = self._create_generator().label
+            edit = operations.SaveEdit(label, herd_id, shape=shape, scheduled_moves="keep")
+            self._queued_steps += [
+                steps.Operate(edit),
+                steps.Converge(),
+                steps.WalkAnimals(COLLAR_NAMES, shapes[0]),
+            ]
+        return self.draw_step()
+
+    def _draw_herd_undo(self):
+        generator = self._create_generator()
+        return steps.Operate(operations.UndoHerdChange(generator.label, generator.draw_herd_id()))
 
     def _draw_suspended_operation(self):
         """Draw a cancellation or a rejoin of what a release has suspended."""

@@ -49,6 +49,8 @@ async def check_ranch(world, ranch):
         for field in VERSION_FIELDS:
             if collar[field] < previous_collars.get(name, collar)[field]:
                 raise MismatchError(f"{field} fell", f"{collar}, after {previous_collars[name]}")
+    for name in model.retired_dev_euis:
+        _check_enforcement(world, name)
     for herd in herds:
         try:
             _check_readiness(ranch, herd)
@@ -132,6 +134,13 @@ async def _check_plan(world, ranch, name):
         require_fence("collar's plan", name, get_geometry(actual and actual["edit"]), move.fence, SHAPES)
 
 
+def _check_enforcement(world, name):
+    device = world.devices[name]
+    time_s = inf if "wrong_clock" in device.faults else world.now_s
+    if device.firmware.flash.active.version:
+        world.assignments.check_enforcement(name, device.geometry, time_s, SHAPES)
+
+
 def _check_collar(world, model, name, collar):
     expected = model.collars[name]
     device = world.devices[name]
@@ -142,9 +151,7 @@ def _check_collar(world, model, name, collar):
     )
     for flag in set(collar["flags"]) - _LINK_FLAGS - device.faults:
         raise MismatchError(f"flag {flag} without a cause", str(collar))
-    time_s = inf if "wrong_clock" in device.faults else world.now_s
-    if device.firmware.flash.active.version:
-        world.assignments.check_enforcement(name, device.geometry, time_s, SHAPES)
+    _check_enforcement(world, name)
     if collar["confirmed_version"] not in device.geometries:
         raise MismatchError("confirmed_version was never enforced", str(collar))
     if collar["status"] == "synced":

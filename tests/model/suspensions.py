@@ -4,8 +4,6 @@ from cuesta.checker.model import operations
 from cuesta.checker.model.comparison import MismatchError, require_equal
 from cuesta.checker.model.undo import copy_without_releases
 
-_UNDO_TYPES = operations.UndoEdit | operations.UndoChange | operations.UndoRelease
-
 
 def _list_suspended_moves(model, resumed, key):
     names = {move.name for move in model.timelines[key]}
@@ -29,7 +27,7 @@ def check_suspended_moves(ranch):
 
 def check_lost_pens(before, after, operation, warnings):
     """An operation warns if a suspended pen will not resume, unless it replaces the pen or is an undo."""
-    if isinstance(operation, _UNDO_TYPES) or (
+    if isinstance(operation, operations.Undo) or (
         isinstance(operation, operations.SaveEdit) and operation.dev_euis
     ):
         return

@@ -58,6 +58,10 @@ class UndoChange(_Operation, frozen=True):
     change_label: str
 
 
+class UndoHerdChange(_Operation, frozen=True):
+    herd_id: str
+
+
 class RejoinHerd(_Operation, frozen=True):
     dev_euis: tuple[str, ...]
 
@@ -119,6 +123,7 @@ class RetireCollar(_Operation, frozen=True):
     old_dev_eui: str
 
 
+Undo = UndoEdit | UndoChange | UndoHerdChange | UndoRelease
 Operation = (
     SaveEdit
     | SaveTransit
@@ -126,6 +131,7 @@ Operation = (
     | CancelEdit
     | UndoEdit
     | UndoChange
+    | UndoHerdChange
     | RejoinHerd
     | ReleaseRanch
     | UndoRelease

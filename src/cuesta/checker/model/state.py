@@ -64,6 +64,7 @@ class Change(NamedTuple):
     is_undoable: bool
     is_individual: bool
     is_plan: bool
+    is_undo: bool
     suspended_drops: tuple[Suspension, ...]
 
 

@@ -8,7 +8,7 @@ from cuesta.checker.model import edits, herds, operations, undo
 from cuesta.checker.model.state import Change, Delta, RanchModel
 
 _Handlers = dict[type, Callable[[RanchModel, Any], None]]
-_Reversal = operations.UndoEdit | operations.UndoChange | operations.UndoRelease | operations.CancelEdit
+_Reversal = operations.Undo | operations.CancelEdit
 _UNDOABLE_HANDLERS: _Handlers = {
     operations.SaveEdit: edits.save_edit,
     operations.SaveTransit: edits.save_transit,
@@ -18,6 +18,7 @@ _UNDOABLE_HANDLERS: _Handlers = {
     operations.ReleaseRanch: edits.release_ranch,
     operations.UndoEdit: undo.undo_edit,
     operations.UndoChange: undo.undo_change,
+    operations.UndoHerdChange: undo.undo_herd_change,
     operations.UndoRelease: undo.undo_release,
 }
 _HANDLERS: _Handlers = {
@@ -66,6 +67,7 @@ def apply_operation(
         is_undoable=type(operation) in _UNDOABLE_HANDLERS,
         is_individual=changed_keys.isdisjoint(ranch.herd_keys.values()),
         is_plan=isinstance(operation, operations.ReplacePlan),
+        is_undo=isinstance(operation, operations.Undo),
         suspended_drops=ranch.suspended_drops,
     )
     ranch.drop_ended_moves(ranch.collars.values())  # No undo restores an ended move.

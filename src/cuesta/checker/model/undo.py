@@ -17,6 +17,29 @@ def undo_change(ranch: RanchModel, undo: operations.UndoChange) -> None:
     _revert_change(ranch, _get_change(ranch, undo.change_label))
 
 
+def undo_herd_change(ranch: RanchModel, undo: operations.UndoHerdChange) -> None:
+    try:
+        _revert_change(ranch, _select_herd_change(ranch, undo.herd_id))
+    except RefusalError as error:
+        raise UnspecifiedError("the model covers only the undo of a herd's latest change") from error
+
+
+def _select_herd_change(ranch: RanchModel, herd_id: str) -> Change:
+    """Return the herd's part of its latest change, if no undo or change of herds has followed that."""
+    keys = {
+        ranch.get_herd_key(herd_id),
+        *(ranch.collars[each].timeline_key for each in ranch.list_members(herd_id)),
+    }
+    for change in reversed(ranch.changes.values()):
+        if change.is_undo or not change.is_undoable:
+            break
+        deltas = {key: delta for key, delta in change.deltas.items() if key in keys}
+        drops = tuple(each for each in change.suspended_drops if each.timeline_key in keys)
+        if deltas or drops:
+            return change._replace(deltas=deltas, suspended_drops=drops)
+    raise UnspecifiedError(f"an undo or a change of herds follows the latest change of herd {herd_id}")
+
+
 def undo_edit(ranch: RanchModel, undo: operations.UndoEdit) -> None:
     change = _get_change(ranch, undo.edit_name.partition(".")[0])
     before = ranch.copy()
@@ -42,6 +65,8 @@ def protect_later_moves(before: RanchModel, ranch: RanchModel, undo: operations.
         change = before.changes[undo.edit_name.partition(".")[0]]
     elif isinstance(undo, operations.UndoChange):
         change = before.changes[undo.change_label]
+    elif isinstance(undo, operations.UndoHerdChange):
+        change = _select_herd_change(before, undo.herd_id)
     else:
         return
     authors = [

@@ -20,6 +20,7 @@ _ROUTES: dict[type, str] = {
     operations.CancelEdit: "POST /edits/{edit_name}/cancel",
     operations.UndoEdit: "POST /edits/{edit_name}/undo",
     operations.UndoChange: "POST /changes/{change_label}/undo",
+    operations.UndoHerdChange: "POST /herds/{herd_id}/undo",
     operations.RejoinHerd: "POST /rejoin",
     operations.ReleaseRanch: "POST /release",
     operations.UndoRelease: "POST /release/undo",
