@@ -189,6 +189,16 @@ async def test_postponement_counts_the_collars_that_store_an_imminent_move(farme
     assert (await farmer.get_herd())["may_still_switch_count"] == 1
 
 
+async def test_cancelled_return_to_an_earlier_paddock_stays_marked_after_its_time(farmer):
+    await farmer.move("AB")
+    await deliver_plan(farmer)
+    edit = await farmer.move("A", day=1)
+    await deliver_plan(farmer)
+    await farmer.cancel(edit)
+    farmer.set_day(2)
+    assert (await farmer.get_herd())["may_still_switch_count"] == 3
+
+
 async def test_fencing_a_released_herd_names_its_suspended_moves(farmer):
     await save_plan(farmer, ["AB", "B"])
     assert list_codes(await farmer.post("/release"))[0] == "fence_removed"

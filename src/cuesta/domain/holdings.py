@@ -44,6 +44,8 @@ class Holding(NamedTuple):
     is_heard: bool = False
     # These are the fences of a former ranch. No version names them, because its proof would disclose them.
     foreign_fences: frozenset[Fence] = frozenset()
+    # This pairs each of `unconfirmed` with the time from which its highest version applies.
+    start_times: tuple[tuple[Fence, float], ...] = ()
 
     @property
     def unconfirmed(self) -> tuple[Fence, ...]:

@@ -53,6 +53,8 @@ class CollarRecord(Struct, frozen=True, gc=False):
     has_valid_time: bool = True  # This is from the collar's latest contact.
     # The assignments up to this version repeat a restored backup's plan, and must not replace a lost version.
     restored_version: int = 0
+    # The collar had these of `held_fences` only as stored moves, and replaced those before their time.
+    unactivated_fences: tuple[Fence, ...] = ()
 
     @property
     def last_version(self) -> int:

@@ -56,10 +56,11 @@ class CohortPlan:
         paddock_name = self._contents[move.edit_id].paddock_name
         return MoveReference(move.key, starts_at if index else None, paddock_name, move.edit_id)
 
-    def has_move(self, move: Transition) -> bool:
+    def has_move(self, move: Transition, holding: Holding) -> bool:
         """Return whether the plan has the fence of `move` at its time, or had it if that time has come."""
         if not move.activate_at:
-            return digest_fence(move.fence) in self._due_digests
+            ended_at = self._end_times.get(digest_fence(move.fence), -inf)
+            return ended_at >= dict(holding.start_times).get(move.fence, 0)
         index = self.find_index(move.activate_at)
         return (self.steps[index].starts_at, self.get_fence(index)) == (move.activate_at, move.fence)
 
@@ -68,9 +69,14 @@ class CohortPlan:
         return time < self._now + DELIVERY_TIME_S
 
     @cached_property
-    def _due_digests(self) -> set[str]:
-        moves = list_due_moves(self.herd.moves, self._now) + list_due_moves(self._individual_moves, self._now)
-        return {move.fence_digest for move in (self.steps[0].move, *moves)}
+    def _end_times(self) -> dict[str, float]:
+        """Return, by fence digest, when the last move to each fence that has been due was replaced."""
+        times = [(inf, self.steps[0].move.fence_digest)]
+        for timeline in (self.herd.moves, self._individual_moves):
+            moves = list_due_moves(timeline, self._now)
+            ends = [*(move.starts_at for move in moves[1:]), inf]
+            times += zip(ends, (move.fence_digest for move in moves), strict=False)
+        return {digest: time for time, digest in sorted(times)}
 
 
 class DroppedMove(NamedTuple):
@@ -101,7 +107,9 @@ def build_fence_graph(holding: Holding, plan: CohortPlan) -> FenceGraph:
     if not holding.is_heard:
         return FenceGraph()
     dropped_moves = dict.fromkeys(
-        DroppedMove(move.activate_at, move.fence) for move in holding.moves if not plan.has_move(move)
+        DroppedMove(move.activate_at, move.fence)
+        for move in holding.moves
+        if not plan.has_move(move, holding)
     )
     late_transitions = [*holding.scheduled, *_list_unconfirmed_transitions(holding, plan.get_fence(0))]
     straggling_transitions: list[Transition] = []

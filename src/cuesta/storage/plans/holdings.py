@@ -65,7 +65,7 @@ _GROUP_REPORTS = """
             capabilities IS NOT NULL OR greatest(active_version, stored_version) > 0,
             (SELECT version_floor FROM installation)) AS report,
         ARRAY(
-            SELECT (version, 0::bigint, edit_id, ranch_id <> $1)
+            SELECT (version, 0::bigint, edit_id, ranch_id <> $1, greatest(activate_at, assigned_at))
             FROM unnest(ARRAY[oldest_version, active_version]) AS number,
                 find_assignment(min(reports.dev_eui), number)
         ) AS reported_versions
@@ -202,9 +202,10 @@ def _build_holding(
     """Return a holding without open fences. `versions` is in ascending order."""
     active = NO_FENCE
     moves = []
+    start_times = {}
     plan: list[Transition] = []  # This is the plan up to each version, as it was when that was issued.
     own_fences, foreign_fences = {NO_FENCE}, set[Fence]()
-    for version, activate_at, edit_id, is_foreign in versions:
+    for version, activate_at, edit_id, is_foreign, starts_at in versions:
         content = contents[edit_id]
         (foreign_fences if is_foreign else own_fences).add(content.fence)
         # A version replaces each lower one with the same time or a later one.
@@ -216,6 +217,8 @@ def _build_holding(
             active = content.fence
         elif version > report.active_version:
             moves.append(plan[-1])
+            if not activate_at:
+                start_times[content.fence] = starts_at
     return Holding(
         active=active,
         moves=tuple(reversed(dict.fromkeys(reversed(moves)))),
@@ -223,6 +226,7 @@ def _build_holding(
         has_entered=bool(report.has_entered),
         is_heard=report.is_heard or (bool(versions) and versions[0].version <= report.version_floor),
         foreign_fences=frozenset(foreign_fences - own_fences),
+        start_times=tuple(start_times.items()),
     )
 
 

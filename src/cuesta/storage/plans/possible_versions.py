@@ -33,19 +33,21 @@ _SELECT_POSSIBLE_VERSIONS = f"""
     )
     SELECT dev_euis, ARRAY(
         WITH possible AS NOT MATERIALIZED (
-            SELECT version, coalesce(activate_at, 0) AS activate_at, edit_id FROM versions
+            SELECT version, coalesce(activate_at, 0) AS activate_at, edit_id,
+                greatest(activate_at, assigned_at) AS starts_at
+            FROM versions
             WHERE cohort_id = ranges.cohort_id AND version BETWEEN first_version AND last_version
                 AND (version >= stored_version OR withdrawn_at > coalesce(stored_at, 0)
                     OR ($5 OR version < confirmed_version)
                         AND coalesce(activate_at, 0) <= greatest(stored_at, received_at))
         )
-        (SELECT (version, 0::bigint, edit_id, is_foreign) FROM possible WHERE activate_at <= plan_time
-            ORDER BY version DESC LIMIT {_VERSION_LIMIT})
+        (SELECT (version, 0::bigint, edit_id, is_foreign, starts_at) FROM possible
+            WHERE activate_at <= plan_time ORDER BY version DESC LIMIT {_VERSION_LIMIT})
         UNION ALL
-        SELECT (version, 0::bigint, edit_id, is_foreign) FROM possible
+        SELECT (version, 0::bigint, edit_id, is_foreign, starts_at) FROM possible
         WHERE version = stored_version AND activate_at <= plan_time
         UNION ALL
-        (SELECT (version, activate_at, edit_id, is_foreign) FROM (
+        (SELECT (version, activate_at, edit_id, is_foreign, starts_at) FROM (
             SELECT *, dense_rank() OVER (ORDER BY activate_at) AS time_rank FROM possible
             WHERE activate_at > plan_time AND last_version >= stored_version
         ) AS future WHERE time_rank <= {_VERSION_LIMIT}
@@ -62,6 +64,7 @@ class PossibleVersion(NamedTuple):
     activate_at: int  # This is 0 unless the time is in the future.
     edit_id: str
     is_foreign: bool  # The version is one of a ranch from which the collar was transferred.
+    starts_at: float  # This is the later of its activation time and its assignment.
 
 
 async def fetch_possible_versions(
