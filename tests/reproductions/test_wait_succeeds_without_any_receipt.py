@@ -15,7 +15,7 @@ from tests.reproductions.support.commands import run_command
 from tests.reproductions.support.ranch_actions import create_fenced_ranch, save_feature
 from tests.reproductions.support.shapes import build_paddock, build_rectangle
 from tests.reproductions.support.times import format_time
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -51,6 +51,5 @@ def find_violations(cluster):
         yield f"the pending 40th move has {progress}"
 
 
-@mark_open_bug()
 def test_wait_succeeds_without_any_receipt(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

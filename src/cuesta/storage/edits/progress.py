@@ -6,6 +6,7 @@ from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from cuesta.domain import status
+from cuesta.domain.schedules import is_due
 from cuesta.domain.status import AssignmentState, CollarFacts
 from cuesta.storage.collars.collar_states import (
     FACT_COLUMNS,
@@ -15,6 +16,7 @@ from cuesta.storage.collars.collar_states import (
     select_collars,
 )
 from cuesta.storage.edits.edit_records import EDIT_COLUMNS, Edit, decode_fence, fetch_edit, parse_edit
+from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
 # This selects, for each edit, the collars that were assigned it, with the highest version that each was
@@ -46,6 +48,12 @@ _SELECT_GROUPS = f"""
         ) AS facts GROUP BY assigned_version, receipt_version, cohort_id, {FACT_NAMES}
     ) AS groups
 """
+_SELECT_COHORT_GROUPS = f"""
+    SELECT cohort_id, array_agg(dev_eui), {FACT_NAMES} FROM (
+        SELECT cohort_id, dev_eui, {FACT_COLUMNS} FROM collars c LEFT JOIN contacts USING (dev_eui)
+        WHERE c.ranch_id = $1 AND cohort_id = ANY ($3)
+    ) AS facts GROUP BY cohort_id, {FACT_NAMES}
+"""
 
 
 @dataclass(frozen=True, slots=True)
@@ -75,6 +83,7 @@ class AssignmentGroup(NamedTuple):
     state: AssignmentState
     # For a scheduled move, this is true if the collars may hold it although it was withdrawn.
     may_still_switch: bool
+    cohort_id: str | None
 
 
 class CollarProgress(NamedTuple):
@@ -129,10 +138,45 @@ async def fetch_assignment_groups(
             may_switch = status.may_still_switch(facts, assigned, versions)
         groups.append(
             AssignmentGroup(
-                edit_id, count, dev_euis or [], version, version == versions[0], state, may_switch
+                edit_id, count, dev_euis or [], version, version == versions[0], state, may_switch, cohort_id
             )
         )
     return groups
+
+
+async def _fetch_progress_groups(
+    ranch: RanchSnapshot, edits: Sequence[Edit], *, with_dev_euis: bool
+) -> list[AssignmentGroup]:
+    """Also return, with version 0, the collars for which a move lies beyond the horizon of their schedule."""
+    groups = await fetch_assignment_groups(
+        ranch, [each.edit_id for each in edits], with_dev_euis=with_dev_euis
+    )
+    pending_ids = {each.edit_id for each in edits if not is_due(each.activate_at, ranch.plan_time)}
+    unissued = await _find_unissued_moves(ranch, pending_ids) if pending_ids else {}
+    if not unissued:
+        return groups
+    groups = [group for group in groups if group.edit_id not in unissued.get(group.cohort_id, ())]
+    rows = await ranch.connection.fetch(_SELECT_COHORT_GROUPS, ranch.ranch_id, ranch.now, list(unissued))
+    for cohort_id, dev_euis, *facts in rows:
+        state = status.get_delivery_state(CollarFacts(*facts), 0, is_due=False)
+        groups += (
+            AssignmentGroup(edit_id, len(dev_euis), dev_euis, 0, False, state, False, cohort_id)
+            for edit_id in unissued[cohort_id]
+        )
+    return groups
+
+
+async def _find_unissued_moves(ranch: RanchSnapshot, edit_ids: set[str]) -> dict[str | None, set[str]]:
+    """Return those of `edit_ids` that apply to a cohort and have no version in it yet, by cohort id."""
+    query = "SELECT DISTINCT herds.herd_id FROM edits JOIN herds USING (herd_key) WHERE edit_id = ANY ($1)"
+    herd_ids = [row["herd_id"] for row in await ranch.connection.fetch(query, edit_ids)]
+    plans = await load_plans(ranch, herd_ids, with_collars=False)
+    unissued = {}
+    for cohort in plans.cohorts:
+        steps = plans.list_steps(cohort)[len(cohort.schedule.versions) :]
+        if selected_ids := edit_ids.intersection(step.move.edit_id for step in steps):
+            unissued[cohort.cohort_id] = selected_ids
+    return unissued
 
 
 async def list_collar_progress(
@@ -145,10 +189,11 @@ async def list_collar_progress(
     limit: int,
 ) -> list[CollarProgress]:
     """Return an edit's collars in DevEUI order."""
-    is_scheduled = (await fetch_edit(ranch, edit_id)).activate_at is not None
+    edit = await fetch_edit(ranch, edit_id)
+    is_scheduled = edit.activate_at is not None
     entries = sorted(
         (dev_eui, group.version, group.state, is_scheduled and group.may_still_switch)
-        for group in await fetch_assignment_groups(ranch, [edit_id], with_dev_euis=True)
+        for group in await _fetch_progress_groups(ranch, [edit], with_dev_euis=True)
         if group.state in (states or [group.state])
         and may_still_switch in (None, is_scheduled and group.may_still_switch)
         for dev_eui in group.dev_euis
@@ -174,7 +219,7 @@ async def list_collar_progress(
 
 async def _fetch_statuses(ranch: RanchSnapshot, edits: Sequence[Edit]) -> list[EditStatus]:
     statuses = {edit.edit_id: EditStatus(edit, Progress()) for edit in edits}
-    for group in await fetch_assignment_groups(ranch, list(statuses), with_dev_euis=False):
+    for group in await _fetch_progress_groups(ranch, edits, with_dev_euis=False):
         statuses[group.edit_id].progress.add(group.state, group.version, group.collar_count)
     return await update_previous_fences(ranch, statuses.values())
 
