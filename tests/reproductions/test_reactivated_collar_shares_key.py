@@ -8,7 +8,7 @@ Control: the second collar has its own key.
 """
 
 from tests.reproductions.support.ranches import Animal, Ranch
-from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
 def find_violations(cluster):
@@ -26,6 +26,5 @@ def find_violations(cluster):
         yield f"{statuses=}; retired_at={[ranch.get_collar(each)['retired_at'] for each in (animal, other)]}"
 
 
-@mark_open_bug()
 def test_reactivated_collar_shares_key(shared_cluster):
     assert_no_violations(find_violations(shared_cluster))

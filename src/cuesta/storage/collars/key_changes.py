@@ -13,11 +13,13 @@ from cuesta.storage.ranches.transactions import LockedRanch
 async def admit_keys(
     ranch: LockedRanch, author: str, registrations: Sequence[Registration], consent: KeyConsent
 ) -> None:
-    """Call this before the rows are written. A key that a collar already has is always accepted."""
-    if not any(each.key for each in registrations):
-        return
+    """Call this before the rows are written. An active collar may always keep its key."""
+    dev_euis = {each.dev_eui for each in registrations}
     rows = await ranch.connection.fetch(
-        "SELECT dev_eui, key, retired_at FROM collars WHERE ranch_id = $1", ranch.ranch_id
+        """SELECT dev_eui, key, retired_at FROM collars
+        WHERE ranch_id = $1 AND (key IS NOT NULL OR dev_eui = ANY ($2))""",
+        ranch.ranch_id,
+        dev_euis,
     )
     stored_keys = {row["dev_eui"]: row["key"] for row in rows}
     new_keys = {
@@ -29,7 +31,10 @@ async def admit_keys(
     holders = {
         key: dev_eui for dev_eui, key, retired_at in rows if not retired_at and dev_eui not in new_keys
     }
-    async for batch in iterate_batches(list(new_keys.items())):
+    returning_keys = {
+        dev_eui: key for dev_eui, key, retired_at in rows if key and retired_at and dev_eui in dev_euis
+    }
+    async for batch in iterate_batches(list((returning_keys | new_keys).items())):
         for dev_eui, key in batch:
             _check_new_key(dev_eui, key, holders.setdefault(key, dev_eui))
     if changed_dev_euis := sorted(stored_keys.keys() & new_keys.keys()):
