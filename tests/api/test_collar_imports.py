@@ -242,3 +242,10 @@ async def test_scan_regroups_animals_by_either_tag(ranch):
     two_animals = make_csv("EID,VID", ["982000000000001", "9"])
     result = await ranch.client.import_collars(two_animals, herd_id="dry", dry_run=True)
     assert summarize_rows(result) == [("unusable", "unknown_ear_tag")]
+
+
+async def test_importing_an_export_keeps_a_decomposed_ear_tag(ranch):
+    dev_eui, ear_tag = ranch.dev_euis[0], "An\N{COMBINING TILDE}oja 7"
+    await ranch.send_request("PATCH", f"/collars/{dev_eui}", {"animal_id": ear_tag})
+    await approve_import(ranch.client, await ranch.client.export_status())
+    assert (await ranch.client.get_collar(dev_eui)).animal_id == ear_tag

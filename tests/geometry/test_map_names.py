@@ -5,6 +5,7 @@ import json
 import pytest
 from shapely.geometry import shape
 
+from cuesta.geometry.errors import InputError
 from cuesta.geometry.files.maps.items import MapOptions
 from cuesta.geometry.files.maps.worker import read_map
 from tests.support.paddock_files import make_zip, read_shared_input
@@ -74,3 +75,17 @@ def test_corner_rows_are_grouped_by_the_inferred_column():
     ]
     content = "\n".join(["Farm name,Point name,Block name,lon,lat", *rows]).encode()
     assert read_names(content, "farm.csv") == NAMES
+
+
+def test_a_failed_formula_is_not_a_name():
+    content = f'name,wkt\n#N/A,"{shape(GEOMETRIES[0])}"\nSwamp,"{shape(GEOMETRIES[1])}"'.encode()
+    failed, named = read_map(content, MapOptions("farm.csv")).items
+    assert (failed.status, failed.notes[-1].code, named.status) == ("unusable", "formula_error", "new")
+
+
+def test_a_failed_formula_matters_only_in_a_column_that_is_read():
+    corners = "".join(f"Swamp,{east},{north},\n" for east, north in GEOMETRIES[0]["coordinates"][0])
+    content = f"name,longitude,latitude,area\n{corners}"
+    assert read_names(f"{content},,,#N/A".encode(), "farm.csv") == ["Swamp"]
+    with pytest.raises(InputError, match="a formula failed"):
+        read_names(content.replace("Swamp", "#N/A", 1).encode(), "farm.csv")

@@ -8,6 +8,7 @@ import shapely
 
 from cuesta.domain.openings import has_walkable_opening
 from cuesta.geometry.errors import InputError
+from cuesta.geometry.geojson import parse_fence
 from cuesta.geometry.polygons import build_fence_polygon
 from cuesta.geometry.strips import cut_strips, is_strip_of
 from tests.support.shapes import make_fence, make_rectangle, make_star
@@ -62,3 +63,9 @@ def test_back_fence_stays_behind_only_to_connect_the_arms():
 def test_strips_narrower_than_the_grid_are_refused():
     with pytest.raises(InputError, match="too narrow for a fence; choose fewer strips"):
         cut_strips(make_fence(make_rectangle(0, 0, 100, 100)), 100, 0, True)
+
+
+def test_a_paddock_without_width_at_a_pole_is_refused():
+    ring = [[0.001, 89.9999], [0.001, 90], [0, 90], [0.001, 89.9999]]
+    with pytest.raises(InputError, match="too narrow"):
+        cut_strips(parse_fence({"type": "Polygon", "coordinates": [ring]}), 4, 0, has_back_fence=True)

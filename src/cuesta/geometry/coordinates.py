@@ -13,7 +13,8 @@ import numpy as np
 from cuesta.geometry.errors import InputError, prefix_errors, quote_value
 from cuesta.geometry.projection import Coordinates, Position, unwrap_longitudes
 
-WGS84_NAME = re.compile(r"CRS84h?$|^WGS ?84$|EPSG\b.*\b4326$", re.IGNORECASE)
+# EPSG:4258 is ETRS89, whose standard conversion to WGS 84 changes no coordinate.
+WGS84_NAME = re.compile(r"CRS84h?$|^WGS ?84$|EPSG\b.*\b(4326|4258)$", re.IGNORECASE)
 
 
 def get_ring_name(ring_index: int) -> str:

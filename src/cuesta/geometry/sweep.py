@@ -57,7 +57,7 @@ def _split_polygon(polygon: Polygon) -> list[Polygon]:
 def _order_cells(polygons: list[Polygon]) -> Iterator[_Cell]:
     """Yield the first of `polygons`, and then always the southernmost one beside those already yielded."""
     tree = shapely.STRtree(polygons)
-    frontier = [(0.0, True, 0)]
+    frontier = [(0.0, True, 0)] if polygons else []
     visited_indices = set()
     while frontier:
         _, is_northward, index = heapq.heappop(frontier)

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from functools import cache
+from unicodedata import normalize
 
 from cuesta.domain.collar_keys import is_placeholder_key
 from cuesta.domain.ear_tags import normalize_ear_tag
@@ -59,7 +60,8 @@ def _iterate_included(rows: Sequence[CollarRow]) -> Iterator[CollarRow]:
 
 
 def _compute_tag_key(collar: CollarRow | RegisteredCollar) -> Hashable:
-    return collar.animal_id and (collar.ranch_id, normalize_ear_tag(collar.animal_id))
+    """The text of a file is read in composed form, but the API stores an ear tag as it was sent."""
+    return collar.animal_id and (collar.ranch_id, normalize_ear_tag(normalize("NFC", collar.animal_id)))
 
 
 def _find_wearer(row: CollarRow, wearers: Sequence[RegisteredCollar]) -> None:

@@ -8,7 +8,7 @@ import re
 import unicodedata
 from dataclasses import replace
 
-from cuesta.geometry.errors import InputError, quote_value
+from cuesta.geometry.errors import InputError
 from cuesta.geometry.files.collars.formats import read_sheets
 from cuesta.geometry.files.collars.identifiers import parse_dev_eui, parse_ear_tag, parse_key
 from cuesta.geometry.files.collars.items import CollarFile, CollarOptions, CollarRow
@@ -16,6 +16,7 @@ from cuesta.geometry.files.limits import MAX_COLLAR_ROW_COUNT, check_count
 from cuesta.geometry.files.notes import Note, convert_error, create_note
 from cuesta.geometry.files.sandbox import serve_request
 from cuesta.geometry.files.tables.columns import ColumnSelection
+from cuesta.geometry.files.tables.formula_errors import refuse_formula_errors
 from cuesta.geometry.files.tables.formulas import unescape_formula
 from cuesta.geometry.files.tables.rows import Row, TableLayout, read_rows
 
@@ -75,8 +76,6 @@ SCAN_LAYOUT = replace(LAYOUT, required_field_sets=[{"dev_eui"}, {"animal_id"}, {
 _FORMATTED_NUMBER = re.compile(r"\d+[.,]0+|\d{1,3}([., ]\d{3})+")
 # An ISO 11784 tag has 15 digits, so a number format can be removed without a guess.
 _FORMATTED_ELECTRONIC_ID = re.compile(r"(\d{15}|\d{3}(?:[., ]\d{3}){4})(?:[.,]00?)?")
-# This matches errors such as #N/A, #REF!, #¡VALOR!, #NAME? and Err:502, but not the ear tags #12 and #A.
-_FORMULA_ERROR = re.compile(r"#N/[AD]|#NV|#GETTING_DATA|#[¡¿]?[A-ZÀ-Ý/0]+[!?]|Err:[57]\d\d")
 
 
 def read_collar_list(content: bytes, options: CollarOptions) -> CollarFile:
@@ -117,7 +116,7 @@ def _parse_row(number: int, row: Row) -> CollarRow:
     collar.has_herd_column = "herd_id" in row.values
     collar.ranch_id = values.get("ranch_id")
     try:
-        _refuse_formula_errors(values)
+        refuse_formula_errors(values)
         if "dev_eui" in row.values:
             collar.dev_eui = parse_dev_eui(row.values["dev_eui"])
             collar.has_numeric_dev_eui = row.values["dev_eui"].isdecimal()
@@ -132,12 +131,6 @@ def _parse_row(number: int, row: Row) -> CollarRow:
     except InputError as error:
         collar.leave_out("unusable", convert_error(error))
     return collar
-
-
-def _refuse_formula_errors(values: dict[str, str]) -> None:
-    for field, text in values.items():
-        if _FORMULA_ERROR.fullmatch(text):
-            raise InputError("formula_error", f"{field} is {quote_value(text)}: a formula failed", value=text)
 
 
 if __name__ == "__main__":

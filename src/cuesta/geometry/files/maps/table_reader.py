@@ -13,6 +13,7 @@ from cuesta.geometry.coordinates import parse_position
 from cuesta.geometry.errors import InputError, prefix_errors, quote_value
 from cuesta.geometry.files.maps.features import KIND_COLUMN, NAME_COLUMNS, Feature, Reading, parse_kind
 from cuesta.geometry.files.maps.name_columns import infer_corner_names
+from cuesta.geometry.files.tables.formula_errors import refuse_formula_errors
 from cuesta.geometry.files.tables.rows import Row, TableLayout, read_rows
 from cuesta.geometry.files.tables.sheets import Sheet
 from cuesta.geometry.projection import Position
@@ -64,6 +65,8 @@ def _read_wkt_row(row: Row) -> Feature:
             feature.geometry = mapping(shapely.from_wkt(text))
         except (ShapelyError, NotImplementedError) as error:
             feature.error = InputError("malformed_geometry", f"the WKT is invalid: {error}")
+    with feature.capture_errors():
+        refuse_formula_errors(row.values)
     return feature
 
 
@@ -79,6 +82,8 @@ def _group_corner_rows(rows: Sequence[Row]) -> list[list[Row]]:
         if has_repeated_names and not name:
             message = f"{row.location}: the paddock name is missing"
             raise InputError("malformed_file", message, reason="missing_name", line_number=row.line_number)
+        with prefix_errors(row.location):  # This corner may be missing from any other paddock.
+            refuse_formula_errors({field: row.values.get(field, "") for field in ("name", "kind", "order")})
         group_name = name or group_name
         if declares_kinds and (kind := row.values["kind"]):
             kinds_by_name[group_name] = parse_kind(kind) or kind

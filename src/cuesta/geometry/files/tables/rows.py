@@ -12,6 +12,7 @@ from cuesta.geometry.files.tables.columns import (
     create_missing_column_error,
     normalize_column_name,
 )
+from cuesta.geometry.files.tables.formula_errors import FORMULA_ERROR
 from cuesta.geometry.files.tables.sheets import Record, Sheet
 
 MAX_TITLE_ROW_COUNT = 20
@@ -115,4 +116,6 @@ def _read_body(
             )
         cells += [""] * (len(header) - len(cells))
         values = {field: cells[index] for field, index in indices.items()}
-        yield Row(sheet_name, line_number, values, header, cells, indices)
+        # A formula in an ignored column is often filled down below the last row.
+        if any(values.values()) or not all(map(FORMULA_ERROR.fullmatch, filter(None, cells))):
+            yield Row(sheet_name, line_number, values, header, cells, indices)
