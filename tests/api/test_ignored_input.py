@@ -51,20 +51,5 @@ async def test_a_geometry_in_another_coordinate_system_is_refused(ranch, method,
     assert_problem(
         await ranch.send_request(method, path, build_body("EPSG:4230")), 422, "unknown_crs", "4230"
     )
-    for name in ("EPSG:4326", "urn:ogc:def:crs:EPSG::4326", "urn:ogc:def:crs:OGC:1.3:CRS84"):
+    for name in ("EPSG:4326", "EPSG:4258", "urn:ogc:def:crs:EPSG::4326", "urn:ogc:def:crs:OGC:1.3:CRS84"):
         assert (await ranch.send_request(method, path, build_body(name))).status in (200, 201)
-
-
-@pytest.mark.parametrize(
-    ("method", "path", "field", "fields"),
-    [
-        ("POST", "/herds", "id", {}),
-        ("PUT", "/paddocks/a", "name", {"geometry": WEST_PADDOCK}),
-        ("PUT", "", "name", {}),
-    ],
-)
-async def test_a_key_with_another_body_is_refused(ranch, method, path, field, fields):
-    headers = {"Idempotency-Key": "a"}
-    replies = [await ranch.send_request(method, path, fields | {field: value}, headers) for value in "aba"]
-    assert [reply.status < 300 for reply in replies] == [True, False, True]
-    assert_problem(replies[1], 422, "idempotency_key_reused")

@@ -57,8 +57,7 @@ def find_violations(cluster, is_upgrade):
         yield f"the repeated acceptance got {repeated_acceptance[0]} {repeated_acceptance[1].get('code')}"
 
 
-@pytest.mark.parametrize("is_upgrade", [False, True])
-@mark_open_bug()
+@pytest.mark.parametrize("is_upgrade", [False, pytest.param(True, marks=mark_open_bug())])
 def test_token_retry_creates_second_token(is_upgrade):
     with create_cluster() as cluster:
         assert_no_violations(find_violations(cluster, is_upgrade))

@@ -8,6 +8,7 @@ from cuesta.protocol.fence import Fence
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import ConflictError, NotFoundError
 from cuesta.storage.plans.versions import fetch_assignments
+from cuesta.storage.ranches.attempts import Attempt, claim_request
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
 LEASE = timedelta(seconds=30)
@@ -59,11 +60,11 @@ async def list_gateway_facts(database: Database) -> list[tuple[str, list[float] 
     return list(map(tuple, await database.fetch(query)))
 
 
-async def insert_forecast(database: Database, forecast_id: str, deadline_s: float) -> bool:
-    """Return False if the forecast already exists."""
+async def insert_forecast(database: Database, forecast_id: str, deadline_s: float, attempt: Attempt) -> bool:
+    """Return False if another attempt has started the forecast."""
     async with database.write() as connection:
         await connection.execute("LOCK forecasts IN EXCLUSIVE MODE")
-        if await connection.fetchval("SELECT true FROM forecasts WHERE forecast_id = $1", forecast_id):
+        if not await claim_request(connection, attempt):
             return False
         if other_id := await connection.fetchval(
             "SELECT forecast_id FROM forecasts WHERE running_until > now()"

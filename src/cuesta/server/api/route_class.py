@@ -60,6 +60,7 @@ async def _refuse_body_fields(request: Request) -> None:
 
 class GuardedRoute(APIRoute):
     max_body_bytes = MAX_JSON_BYTES
+    requires_token = True
 
     def matches(self, scope: Scope) -> tuple[Match, Scope]:
         """Keep an escaped slash, which an ear tag can have, within its segment of the path."""
@@ -78,7 +79,8 @@ class GuardedRoute(APIRoute):
         has_body = bool(self.body_field) or "requestBody" in (self.openapi_extra or {})
 
         async def guard_request(request: Request) -> Response:
-            await authorize_request(request)
+            if self.requires_token:
+                await authorize_request(request)
             self._check_body_size(int(request.headers.get("Content-Length", 0)))
             if self.body_field and "json" not in request.headers.get("Content-Type", "json").lower():
                 raise ProblemError(415, "unsupported_media_type", "Content-Type must be application/json")
@@ -113,6 +115,13 @@ class GuardedRoute(APIRoute):
     def _check_body_size(self, byte_count: int) -> None:
         if byte_count > self.max_body_bytes:
             raise ProblemError(413, "too_large", f"the body exceeds the limit of {self.max_body_bytes} bytes")
+
+
+class InvitationRoute(GuardedRoute):
+    """Its caller need not have a token yet."""
+
+    max_body_bytes = 1024
+    requires_token = False
 
 
 class UploadRoute(GuardedRoute):

@@ -1,12 +1,15 @@
 """Creates and finds tokens and invitations. Only hashes of secrets are stored."""
 
+import json
+import uuid
 from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import datetime, timedelta
-from typing import Literal, NamedTuple
+from operator import attrgetter
+from typing import Literal, NamedTuple, NoReturn
 
 from cuesta.storage.connection.database import Connection, Database
-from cuesta.storage.errors import InvalidInputError
+from cuesta.storage.errors import ConflictError, IdempotencyKeyReusedError, InvalidInputError
 from cuesta.storage.people.access_log import Action, NewEntry, append_entries
 from cuesta.storage.ranches.ranch_records import fetch_ranch
 
@@ -52,12 +55,16 @@ class TokenRecord:
     is_suspended: bool  # A restore has revoked the token, and the operator can reinstate it.
 
 
-async def save_token(database: Database, token: NewToken, *, is_invitation: bool = False) -> TokenRecord:
+async def save_token(
+    database: Database, token: NewToken, idempotency_key: str | None = None, *, is_invitation: bool = False
+) -> TokenRecord:
     """Save a token or an invitation. Saving the same hash again returns the existing record.
 
     It is a further device of the person who has access with that name and role, or else a new person.
     """
     hash_column = "invitation_hash" if is_invitation else "token_hash"
+    request = json.dumps([hash_column, token.ranch_id, token.created_by, idempotency_key])
+    token_id = uuid.uuid5(uuid.NAMESPACE_OID, request) if idempotency_key else uuid.uuid4()
     async with database.write() as connection:
         if token.ranch_id:
             await fetch_ranch(connection, token.ranch_id)
@@ -65,6 +72,9 @@ async def save_token(database: Database, token: NewToken, *, is_invitation: bool
         query = f"SELECT {TOKEN_COLUMNS} FROM tokens WHERE {IS_IN_RANCH} AND {hash_column} = $2"
         if existing := await connection.fetchrow(query, token.ranch_id, token.secret_hash):
             return TokenRecord(*existing)
+        query = f"SELECT {TOKEN_COLUMNS} FROM tokens WHERE token_id = $1"
+        if existing := await connection.fetchrow(query, token_id):
+            _refuse_repetition(TokenRecord(*existing), token)
         # The creator can have been revoked or demoted since the request was authorized.
         (row,) = await connection.fetch(
             f"""
@@ -80,10 +90,11 @@ async def save_token(database: Database, token: NewToken, *, is_invitation: bool
                 SELECT CASE WHEN role <> $8 THEN now() ELSE revoked_at END
                 FROM tokens WHERE token_id = $6::text::uuid
             )
-            FROM gen_random_uuid() AS new_id RETURNING {TOKEN_COLUMNS}
+            FROM CAST($10 AS uuid) AS new_id RETURNING {TOKEN_COLUMNS}
             """,
             *token,
             INVITATION_LIFETIME if is_invitation else None,
+            token_id,
         )
         record = TokenRecord(*row)
         if record.status == "expired":
@@ -94,6 +105,17 @@ async def save_token(database: Database, token: NewToken, *, is_invitation: bool
         action: Action = "invitation_created" if is_invitation else "token_created"
         await log_token_changes(connection, token.created_by, action, [record])
     return record
+
+
+def _refuse_repetition(existing: TokenRecord, token: NewToken) -> NoReturn:
+    """One idempotency key has given two secrets, so the request or the signing key has changed."""
+    get_request = attrgetter("name", "role", "expires_at", "device_name")
+    if get_request(existing) != get_request(token):
+        raise IdempotencyKeyReusedError("the Idempotency-Key was used for a different request")
+    message = (
+        f"this request has created token {existing.id}, whose secret a new signing key cannot return again"
+    )
+    raise ConflictError(message, "already_applied", token_id=existing.id)
 
 
 async def find_tokens(database: Database, token_hash: bytes) -> list[TokenRecord]:

@@ -31,7 +31,7 @@ async def start_forecast(context: Context, request: ForecastRequest, attempt: Ke
     """Start a forecast, unless another is running. Poll it until its `status` is not `running`."""
     forecast_id = attempt.request_id.hex()[:16]
     fleet = await observe_fleet(context, request)
-    if await forecasts.insert_forecast(context.database, forecast_id, request.deadline_s):
+    if await forecasts.insert_forecast(context.database, forecast_id, request.deadline_s, attempt):
         context.tasks.start(_compute_forecast(context.database, forecast_id, fleet))
     return await get_forecast(context, forecast_id)
 

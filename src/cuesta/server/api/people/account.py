@@ -2,7 +2,7 @@
 
 from typing import Annotated
 
-from fastapi import APIRouter, Header, Query, Request
+from fastapi import Header, Query, Request
 
 from cuesta.schema.base import Name, Page, ResourceId
 from cuesta.schema.people import Access, CreatedToken, Device, Identity, Invitation, Token
@@ -11,12 +11,11 @@ from cuesta.server.api.attempts import IdempotencyKey
 from cuesta.server.api.context import Context
 from cuesta.server.api.people.tokens import INVITATION_PREFIX, derive_secret
 from cuesta.server.api.problems import ProblemError
-from cuesta.server.api.route_class import create_router
+from cuesta.server.api.route_class import InvitationRoute, create_router
 from cuesta.storage.people import devices, invitations, tokens
 
 router = create_router("people", prefix="/identity")
-# A caller of this router need not have a token yet, and its request has no body.
-invitation_router = APIRouter(prefix="/v1", tags=["people"])
+invitation_router = create_router("people", prefix="", route_class=InvitationRoute)
 
 _CurrentToken = Annotated[
     str | None,
@@ -57,7 +56,7 @@ async def invite_own_device(context: Context, accesses: Accesses, key: Idempoten
     """Create an invitation that gives another device the ranches and roles of this one."""
     if accesses[0].token_id is None:
         raise ProblemError(403, "forbidden", "the administrator's token belongs to no person")
-    code = derive_secret(context, INVITATION_PREFIX, key, accesses[0].token_id)
+    code = derive_secret(context.settings.signing_key, INVITATION_PREFIX, key, accesses[0].token_id)
     for access in reversed(accesses):
         token = tokens.NewToken(
             access.ranch_id,
@@ -68,7 +67,7 @@ async def invite_own_device(context: Context, accesses: Accesses, key: Idempoten
             access.token_id,
             creator_role=access.role,
         )
-        record = await tokens.save_token(context.database, token, is_invitation=True)
+        record = await tokens.save_token(context.database, token, key, is_invitation=True)
     return Invitation(**dict(Token.model_validate(record)), code=code)
 
 
@@ -90,7 +89,8 @@ async def accept_invitation(
         raise UnauthorizedError("the invitation is unknown or revoked")
     if statuses <= {"revoked", "expired"}:
         raise UnauthorizedError("the invitation has expired", "invitation_expired")
-    secret = derive_secret(context, TOKEN_PREFIX, key, code)
+    # The code and the key suffice to request this secret again, so it need not depend on the signing key.
+    secret = derive_secret(code.encode(), TOKEN_PREFIX, key)
     current_token_hash = hash_token(current_token) if current_token else None
     record = await invitations.accept_invitation(
         context.database,

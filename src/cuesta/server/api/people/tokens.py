@@ -60,16 +60,18 @@ async def list_log_entries(
     return build_page([AccessLogEntry.model_validate(each) for each in entries], limit, lambda each: each.id)
 
 
-def derive_secret(context: ApiContext, prefix: str, idempotency_key: str | None, *inputs: str | None) -> str:
+def derive_secret(root_key: bytes, prefix: str, idempotency_key: str | None, *inputs: str | None) -> str:
     """Derivation lets a retry return the same secret although only its hash is stored."""
     message = json.dumps([prefix, idempotency_key or secrets.token_hex(), *inputs])
-    return prefix + hmac.digest(context.settings.signing_key, message.encode(), "sha256").hex()
+    return prefix + hmac.digest(root_key, message.encode(), "sha256").hex()
 
 
 async def _save_token(
     context: ApiContext, caller: Access, ranch_id: str | None, request: _Request, key: str | None, prefix: str
 ) -> tuple[Token, str]:
-    secret = derive_secret(context, prefix, key, caller.token_id, ranch_id, request.model_dump_json())
+    secret = derive_secret(
+        context.settings.signing_key, prefix, key, caller.token_id, ranch_id, request.model_dump_json()
+    )
     # An owner cannot extend their own access by creating a token.
     expires_at = min(filter(None, (request.expires_at, caller.expires_at)), default=None)
     token = tokens.NewToken(
@@ -82,5 +84,5 @@ async def _save_token(
         request.device_name,
         caller.role,
     )
-    record = await tokens.save_token(context.database, token, is_invitation=prefix == INVITATION_PREFIX)
+    record = await tokens.save_token(context.database, token, key, is_invitation=prefix == INVITATION_PREFIX)
     return Token.model_validate(record), secret
