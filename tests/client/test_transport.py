@@ -260,3 +260,13 @@ async def test_a_web_page_is_not_taken_for_an_export():
     async with serve_responses(build_proxy_response(200)) as (url, _), CuestaClient(url, "token") as client:
         with pytest.raises(ApiError, match="web page"):
             await client.select_ranch("loma").export_features("paddock", "kml")
+
+
+@pytest.mark.parametrize("body", [b"", b'{"warnings": [', b"OK"])
+async def test_a_truncated_or_replaced_success_is_repeated(body):
+    truncated = b"HTTP/1.1 200 -\r\nConnection: close\r\n\r\n" + body
+    async with serve_responses(truncated, build_response(200), truncated) as (url, _):
+        attempts, _ = await send_write([url])
+        assert [attempt.is_successful for attempt in attempts] == [False, True]
+        with pytest.raises(UnavailableError, match="truncated"):
+            await send_write([url], timeout_s=0)

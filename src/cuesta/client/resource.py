@@ -31,8 +31,9 @@ class Resource:
         return await self.transport.send_request(Request("GET", self.path, _encode_query(query)))
 
     async def get(self, response_type: type[ResponseT], **query: object) -> ResponseT:
+        request = Request("GET", self.path, _encode_query(query), expects_json=True)
         # For a response with many fences, this is a quarter faster than `model_validate_json`.
-        return response_type.model_validate(msgspec.json.decode(await self.download(**query)))
+        return response_type.model_validate(msgspec.json.decode(await self.transport.send_request(request)))
 
     async def iterate(self, page_type: type[Page[ItemT]], **query: object) -> AsyncIterator[ItemT]:
         """Yield the items of every page, requesting each page when it is needed."""

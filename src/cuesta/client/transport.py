@@ -17,6 +17,7 @@ from dataclasses import dataclass, field, replace
 from datetime import timedelta
 from http import HTTPStatus
 
+import msgspec
 from pydantic import ValidationError
 from pyreqwest.client import ClientBuilder
 from pyreqwest.exceptions import RequestError
@@ -39,6 +40,7 @@ _RECORDED_REFUSAL_STATUSES = {
 }
 _RECORDED_REFUSAL_CODES = {"queue_full", "too_many_edits"}
 _NO_API_RESPONSE = "no_api_response"
+_INVALID_JSON = "the response is truncated, or not an answer of the API"
 _INITIAL_BACKOFF_S = 0.1
 _MAX_BACKOFF_DOUBLINGS = 5
 # A partitioned host drops packets silently; fail over long before the request timeout.
@@ -69,6 +71,7 @@ class Request:
     body: bytes | None = None
     content_type: str = "application/json"
     idempotency_key: str | None = None
+    expects_json: bool = False  # The response to a write is JSON or 204 in any case.
 
 
 @dataclass(frozen=True, slots=True)
@@ -87,7 +90,11 @@ class Attempt:
     @property
     def is_indefinite(self) -> bool:
         """Return whether the request may or may not have taken effect, so that it should be repeated."""
-        return self.status in _INDEFINITE_STATUSES or (self.is_server_error and not self.is_api_problem)
+        return (
+            self.status in _INDEFINITE_STATUSES
+            or self.error == _INVALID_JSON
+            or (self.is_server_error and not self.is_api_problem)
+        )
 
     @property
     def is_successful(self) -> bool:
@@ -271,10 +278,24 @@ class Transport:
         attempt = Attempt(
             request, base_url, started_at, time.monotonic(), response.status, body, retry_after_s
         )
-        is_html = (response.get_header("Content-Type") or "").lower().startswith("text/html")
-        if attempt.is_successful and is_html:
-            return replace(attempt, error="the response is a web page, not an answer of the API")
+        if attempt.is_successful and (
+            cause := _find_body_error(attempt, response.get_header("Content-Type"))
+        ):
+            return replace(attempt, error=cause)
         return attempt
+
+
+def _find_body_error(attempt: Attempt, content_type: str | None) -> str | None:
+    """A proxy can replace a response, or truncate one whose end it marks by closing the connection."""
+    request = attempt.request
+    if (content_type or "").lower().startswith("text/html"):
+        return "the response is a web page, not an answer of the API"
+    if request.expects_json or (request.method != "GET" and attempt.status != HTTPStatus.NO_CONTENT):
+        try:
+            msgspec.json.decode(attempt.body, type=msgspec.Raw)
+        except msgspec.DecodeError:
+            return _INVALID_JSON
+    return None
 
 
 async def wait_for_native_callbacks() -> None:

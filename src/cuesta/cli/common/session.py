@@ -158,7 +158,7 @@ def api_command(function: Callable[..., Awaitable[None]]) -> Callable[..., None]
         except ApiError as error:
             raise _convert_refusal(error) from None
         except UnavailableError as error:
-            outcome = "" if error.attempt.request.method == "GET" else " The change may have been saved."
+            outcome = " The change may have been saved." if _is_saving(error.attempt.request) else ""
             raise CommandError(f"the API is unavailable ({error}).{outcome}", EXIT_FAILURE) from None
         except ValidationError as error:
             raise CommandError(summarize_errors(convert_validation_errors(error.errors()))) from None

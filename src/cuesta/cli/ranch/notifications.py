@@ -1,6 +1,7 @@
 """``cuesta notifications``."""
 
 import asyncio
+import time
 from typing import Annotated, get_args
 
 import typer
@@ -15,6 +16,7 @@ from cuesta.schema.notifications import Destination, DestinationRequest, Languag
 app = typer.Typer()
 
 _POLL_INTERVAL_S = 0.5
+TEST_TIMEOUT_S = 90.0
 
 _IdArgument = Annotated[
     str, typer.Argument(metavar="NAME", help="The destination's name, such as ana-email.")
@@ -106,7 +108,11 @@ async def send_test_message(session: Session, destination_id: _IdArgument) -> No
     if not requested.has_access:
         raise CommandError(f"{destination_id} ended with the access of {requested.person_name}", EXIT_FAILURE)
     latest: Destination | None = requested
+    deadline = time.monotonic() + TEST_TIMEOUT_S
     while latest and latest.is_test_pending and latest.failure_count <= requested.failure_count:
+        if time.monotonic() >= deadline:
+            message = f"the message to {destination_id} is still queued after {TEST_TIMEOUT_S:g} s"
+            raise CommandError(message, EXIT_FAILURE)
         await asyncio.sleep(_POLL_INTERVAL_S)
         latest = {each.id: each async for each in notifications.list_destinations()}.get(destination_id)
     if latest is None or latest.is_test_pending:

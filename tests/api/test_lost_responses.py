@@ -1,0 +1,174 @@
+"""API9 and API10: every writing command states its outcome, whichever of its responses a proxy loses."""
+
+import asyncio
+import itertools
+import shlex
+import sys
+from pathlib import Path
+from typing import NamedTuple
+
+import pytest
+import typer
+
+from cuesta.cli.main import COMMANDS, build_app, main
+from tests.reproductions.support.http_proxy import Proxy
+from tests.support.api import ADMIN_TOKEN, create_sample_ranch
+from tests.support.paddock_files import make_geojson
+from tests.support.resources import FEATURES, TOMORROW, WEBHOOK_URL, create_resources
+
+START = f"{TOMORROW:%Y-%m-%dT%H:%M}Z"
+ARGUMENTS = {
+    "init": "{ranch_id}-new",
+    "move": "heifers --to A --scheduled-moves keep",
+    "plan set": "heifers plan.json",
+    "plan postpone": "heifers --days 1",
+    "plan stop": "heifers",
+    "plan update": "heifers",
+    "plan rotate": f"heifers A --from {START}",
+    "plan strips": f"heifers A --count 2 --bearing 0 --from {START} --every-days 3",
+    "herds split": "new {dev_eui}",
+    "herds create": "new",
+    "herds add": "empty {dev_eui} --confirm-fence-removal",
+    "herds merge": "heifers empty",
+    "herds rename": "heifers new",
+    "herds delete": "empty",
+    "herds undo": "heifers",
+    "release start": "",
+    "release undo": "",
+    "changes undo": "{change_id}",
+    "edits undo": "{edit_id}",
+    "edits cancel": "{edit_id}",
+    "collars import": "collars.csv --yes",
+    "collars update": "{dev_eui} --ear-tag new",
+    "collars rejoin": "{dev_eui}",
+    "collars retire": "{dev_eui}",
+    "collars replace": "{dev_eui} {new_dev_eui}",
+    "collars transfer": "{dev_eui} {other_ranch_id} heifers --confirm-fence-removal",
+    **{
+        f"{collection} {verb}": arguments
+        for collection in FEATURES
+        for verb, arguments in {
+            "save": f"B {collection}.json",
+            "delete": "A",
+            "import": f"{collection}.json --yes",
+        }.items()
+    },
+    "notifications add": f"b --to {WEBHOOK_URL}",
+    "notifications set": "a --language es",
+    "notifications remove": "a",
+    "ranch update": "--name New",
+    "people invite": "Luis",
+    "people set-role": "{ranch_id} viewer",
+    "people remove": "{ranch_id}",
+    "tokens create": "Luis",
+    "tokens invite": "Luis",
+    "tokens revoke": "{token_id}",
+    "devices invite": "--token {device_token}",
+    "devices revoke": "{token_id} --token {device_token}",
+    "staff invite": "Luis",
+    "staff create-token": "Luis",
+    "staff set-role": "{ranch_id} manager",
+    "staff revoke-token": "{token_id}",
+    "staff remove": "{ranch_id}",
+    "cooperative set-gateway": "{gateway_id} --name New",
+}
+READING_VERBS = {"login", "list", "show", "log", "collars", "trace", "export", "keys", "key", "events"}
+READING_VERBS |= {"gateways", "ranches", "dawn", "find", "nodes"}
+# A forecast and a test message change no ranch, and poll for their results. The others need a network
+# server, and write as `collars import` and `cooperative set-gateway` do.
+OMITTED_COMMANDS = {"forecast", "notifications test", "network-server import", "network-server name-gateways"}
+
+
+class Outcome(NamedTuple):
+    exit_status: int
+    errors: str
+    is_saved: bool
+    response_count: int
+
+
+def list_api_commands(command, name):
+    for subname, subcommand in getattr(command, "commands", {}).items():
+        yield from list_api_commands(subcommand, f"{name} {subname}")
+    if any("--retry-timeout" in parameter.opts for parameter in command.params):
+        yield name
+
+
+def test_every_writing_command_has_a_case():
+    names = {
+        name
+        for entry in COMMANDS
+        for name in list_api_commands(
+            typer.main.get_group(build_app(entry.name)).commands[entry.name], entry.name
+        )
+    }
+    assert {
+        name for name in names if name.split()[-1] not in READING_VERBS
+    } == ARGUMENTS.keys() | OMITTED_COMMANDS
+
+
+@pytest.fixture
+def run_behind_proxy(server, monkeypatch, tmp_path, capsys):
+    """Run a command on a new ranch. `select_action(index)` chooses what happens to each response."""
+    monkeypatch.chdir(tmp_path)
+    for variable in ("HOME", "XDG_CONFIG_HOME"):
+        monkeypatch.setenv(variable, str(tmp_path))
+    for collection, geometry in FEATURES.items():
+        Path(f"{collection}.json").write_bytes(make_geojson({"B": geometry}))
+    Path("plan.json").write_text('{"moves": []}')
+    Path("collars.csv").write_text("ear tag,herd\nNZ-2,new\n")
+    proxy = Proxy(server.url)
+
+    def call_main():
+        with pytest.raises(SystemExit) as caught:
+            main()
+        return caught.value.code
+
+    async def run_command(name, retry_timeout_s, select_action):
+        async with create_sample_ranch(server) as ranch:
+            values = await create_resources(
+                ranch, is_staff=name.startswith("staff"), is_released=name == "release undo"
+            )
+        indices = itertools.count()
+        proxy.select_action, proxy.log = lambda *_: select_action(next(indices)), []
+        options = (
+            f"--url {proxy.url} --token {ADMIN_TOKEN} --ranch {ranch.id} --retry-timeout {retry_timeout_s}"
+        )
+        monkeypatch.setattr(
+            sys, "argv", shlex.split(f"cuesta {name} {options} {ARGUMENTS[name].format(**values)}")
+        )
+        exit_status = await asyncio.to_thread(call_main)
+        is_saved = any(
+            method != "GET" and status < 300 and "dry_run=true" not in path and not path.endswith("/strips")
+            for method, path, _, status in proxy.log
+        )
+        return Outcome(exit_status, " ".join(capsys.readouterr().err.split()), is_saved, len(proxy.log))
+
+    with proxy:
+        yield run_command
+        proxy.shutdown()
+
+
+@pytest.mark.parametrize("name", ARGUMENTS)
+async def test_command_states_its_outcome(run_behind_proxy, name):
+    def inject_fault(action, indices):
+        return lambda index: action if index in indices else "forward"
+
+    normal = await run_behind_proxy(name, 0, inject_fault(None, ()))
+    assert (normal.exit_status, normal.is_saved) == (0, True), normal
+    for index in range(normal.response_count):
+        repeated = await run_behind_proxy(name, 90, inject_fault("drop_response", [index]))
+        assert (repeated.exit_status, repeated.response_count) == (0, normal.response_count + 1), repeated
+
+        outcome = await run_behind_proxy(name, 0, inject_fault((500, {}, True), range(index, sys.maxsize)))
+        if outcome.exit_status == 0 or "the change was saved" in outcome.errors:
+            assert outcome.is_saved, outcome
+        else:
+            assert outcome.exit_status == 1, outcome
+            assert ("may have been saved" in outcome.errors) == outcome.is_saved, outcome
+
+
+async def test_wait_for_a_test_message_ends(ranch, run_command, monkeypatch):
+    monkeypatch.setattr("cuesta.cli.ranch.notifications.TEST_TIMEOUT_S", 0)
+    await create_resources(ranch, is_staff=False, is_released=False)
+    options = f"--url {ranch.server.url} --token {ADMIN_TOKEN} --ranch {ranch.id}"
+    assert "still queued" in await run_command(f"notifications test a {options}", 1)
