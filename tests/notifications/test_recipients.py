@@ -233,3 +233,11 @@ async def test_a_delayed_herd_ready_is_sent_only_while_it_is_true(ranch, receive
 async def test_the_package_excludes_versions_of_apprise_without_timeouts():
     [requirement] = [each for each in map(Requirement, requires("cuesta")) if each.name == "apprise"]
     assert "1.9.9" not in requirement.specifier
+
+
+async def test_webhooks_without_events_have_different_ids(ranch, receiver):
+    await put_destination(ranch, "hook", receiver.webhook_url, person_id=None)
+    for _ in range(2):
+        await ranch.admin.notifications.request_test_message("hook")
+        await send_messages(ranch)
+    assert len({headers["webhook-id"] for _, headers in receiver.webhooks}) == 2

@@ -49,7 +49,9 @@ def post_notification(
     """
     event_count = _count_fitting_events(notification, size_limit or MAX_BODY_BYTES)
     body = msgspec.json.encode(replace(notification, events=notification.events[:event_count]))
-    headers = _sign_body(body, secret)
+    # Requests without events have equal bodies, and a receiver drops a request whose id it has seen.
+    message_id = hashlib.sha256(body).hexdigest()[:32] if event_count else secrets.token_hex(16)
+    headers = _sign_body(message_id, body, secret)
     try:
         with requests.post(
             url, body, headers=headers, timeout=timeout_s, allow_redirects=False, stream=True
@@ -70,8 +72,7 @@ def _count_fitting_events(notification: Notification, size_limit: int) -> int:
     return bisect_right(sizes, free_size) or min(len(sizes), 1)
 
 
-def _sign_body(body: bytes, secret: str) -> dict[str, str]:
-    message_id = hashlib.sha256(body).hexdigest()[:32]
+def _sign_body(message_id: str, body: bytes, secret: str) -> dict[str, str]:
     timestamp = str(int(time.time()))
     key = base64.b64decode(secret.removeprefix(_SECRET_PREFIX))
     signature = hmac.digest(key, f"{message_id}.{timestamp}.".encode() + body, "sha256")

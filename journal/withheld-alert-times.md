@@ -1,0 +1,13 @@
+# Why an unassigned destination still learns the time of an alert
+
+## Question
+
+Once someone has lost access, an unassigned destination may be theirs. It gets no content, but it is told that there is
+an alert, and of which ranch. Whoever reads that address can learn when a ranch has an event, and nothing else, until an
+owner assigns or removes it.
+
+## Decision
+
+This stays. The address is as likely the only one of a present farmer, and silence would lose that farmer's escape
+alerts. A daily reminder would hide the times, but delay an escape by hours. The manual promises only that the events
+are withheld, and the owners see a banner.
