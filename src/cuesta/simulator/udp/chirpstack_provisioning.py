@@ -7,6 +7,7 @@ from chirpstack_api import api
 from cuesta.integrations.application import MANAGEMENT_TIMEOUT_S, ServerAccess
 from cuesta.integrations.chirpstack.api import ChirpStackApi, validate_uuid
 from cuesta.simulator.scenario import Scenario
+from cuesta.simulator.udp.creation import complete_creation
 from cuesta.simulator.udp.inventory import Inventory
 
 
@@ -18,15 +19,11 @@ async def provision_chirpstack(
     server = await cleanup.enter_async_context(
         aclosing(ChirpStackApi(access.url, access.key, MANAGEMENT_TIMEOUT_S))
     )
-    gateways = api.GatewayServiceStub(server.channel)
+    name = inventory.name
     for eui in inventory.list_gateway_euis():
-        gateway = api.Gateway(tenant_id=tenant_id, gateway_id=eui, name=f"{inventory.name}-{eui}")
-        await server.send_request(gateways.Create, api.CreateGatewayRequest(gateway=gateway))
-        cleanup.push_async_callback(
-            server.send_request, gateways.Delete, api.DeleteGatewayRequest(gateway_id=eui)
-        )
-    profile_id = await _create_profile(cleanup, server, tenant_id, inventory.name, scenario)
-    application_id = await _create_application(cleanup, server, tenant_id, inventory.name)
+        await complete_creation(_create_gateway(cleanup, server, tenant_id, f"{name}-{eui}", eui))
+    profile_id = await complete_creation(_create_profile(cleanup, server, tenant_id, name, scenario))
+    application_id = await complete_creation(_create_application(cleanup, server, tenant_id, name))
     for dev_eui, join_eui, app_key in inventory.identities:
         device = api.Device(
             application_id=application_id,
@@ -40,6 +37,17 @@ async def provision_chirpstack(
         keys = api.DeviceKeys(dev_eui=dev_eui, nwk_key=app_key.hex())
         await server.send_request(server.devices.CreateKeys, api.CreateDeviceKeysRequest(device_keys=keys))
     return application_id
+
+
+async def _create_gateway(
+    cleanup: AsyncExitStack, server: ChirpStackApi, tenant_id: str, name: str, eui: str
+) -> None:
+    gateways = api.GatewayServiceStub(server.channel)
+    gateway = api.Gateway(tenant_id=tenant_id, gateway_id=eui, name=name)
+    await server.send_request(gateways.Create, api.CreateGatewayRequest(gateway=gateway))
+    cleanup.push_async_callback(
+        server.send_request, gateways.Delete, api.DeleteGatewayRequest(gateway_id=eui)
+    )
 
 
 async def _create_profile(

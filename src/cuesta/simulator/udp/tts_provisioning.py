@@ -1,12 +1,12 @@
 """Registers a cell's inventory on The Things Stack, in a new application."""
 
-import asyncio
 from contextlib import AsyncExitStack, aclosing
 
 from cuesta.integrations.application import MANAGEMENT_TIMEOUT_S, ServerAccess
 from cuesta.integrations.tts.api import TtsApi, validate_identifier
 from cuesta.lorawan.data_rate_index import get_downlink_index
 from cuesta.simulator.scenario import Scenario
+from cuesta.simulator.udp.creation import complete_creation
 from cuesta.simulator.udp.frames import Identity
 from cuesta.simulator.udp.inventory import Inventory
 
@@ -20,10 +20,13 @@ async def provision_tts(
     api = await cleanup.enter_async_context(aclosing(TtsApi(access.url, access.key, MANAGEMENT_TIMEOUT_S)))
     user_path = f"users/{validate_identifier(user_id)}"
     application_id = inventory.name
-    await api.send_request(
-        "POST", f"{user_path}/applications", {"application": {"ids": {"application_id": application_id}}}
-    )
-    cleanup.push_async_callback(api.send_request, "DELETE", f"applications/{application_id}")
+
+    async def create_entity(kind: str, entity_id: str, entity: object) -> None:
+        await api.send_request("POST", f"{user_path}/{kind}s", {kind: entity})
+        cleanup.push_async_callback(api.send_request, "DELETE", f"{kind}s/{entity_id}")
+
+    application = {"ids": {"application_id": application_id}}
+    await complete_creation(create_entity("application", application_id, application))
     cleanup.push_async_callback(_delete_group_devices, api, application_id)
     for eui in inventory.list_gateway_euis():
         gateway_id = f"{inventory.name}-{eui.lower()}"
@@ -32,15 +35,9 @@ async def provision_tts(
             "frequency_plan_ids": [_FREQUENCY_PLANS[scenario.radio.region]],
             "enforce_duty_cycle": scenario.network_server.enforce_duty_cycle,
         }
-        await api.send_request("POST", f"{user_path}/gateways", {"gateway": gateway})
-        cleanup.push_async_callback(api.send_request, "DELETE", f"gateways/{gateway_id}")
+        await complete_creation(create_entity("gateway", gateway_id, gateway))
     for identity in inventory.identities:
-        creation = asyncio.create_task(_create_device(cleanup, api, application_id, identity, scenario))
-        try:
-            await asyncio.shield(creation)
-        finally:
-            # An interrupted request could leave a record that prevents deleting the application.
-            await creation
+        await complete_creation(_create_device(cleanup, api, application_id, identity, scenario))
     return application_id
 
 
