@@ -24,6 +24,7 @@ UNTRANSLATED_LITERALS = {
     "Español",
     "Google Maps",
     "Apple Maps",
+    "Signed webhook",  # The API sends this name, which the console compares and then translates.
     "Content-Type",
     "Retry-After",
     "Idempotency-Key",

@@ -1,6 +1,7 @@
 """File imports in the console."""
 
 import random
+import re
 
 from playwright.sync_api import expect
 
@@ -87,3 +88,18 @@ def test_regrouping_asks_for_a_plan_and_for_the_removal_of_a_fence(ranch, deskto
     click_button(desktop, "Save 3 collars")
     desktop.wait_for_url("**/animals")
     assert ranch.get_collar(collars[0]["animal_id"])["herd_id"] == unfenced_id
+
+
+def test_import_is_repeated_after_a_lost_response(ranch, desktop):
+    def drop_response(route):
+        route.fetch(post_data=content)  # Playwright does not forward the content of a file.
+        route.abort()
+
+    content = make_geojson({"Flat": make_polygon(make_rectangle(0, 700, 400, 900), origin=ORIGIN)})
+    ranch.sign_in(desktop)
+    follow_link(desktop, "Paddocks", "Import file")
+    upload_file(desktop, "farm.geojson", content)
+    click_button(desktop, "Preview")
+    desktop.route(re.compile("expected_changes"), drop_response, times=1)
+    click_button(desktop, "Save 1 shape")
+    expect(desktop.get_by_role("link", name="Flat")).to_have_count(1)

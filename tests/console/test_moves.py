@@ -57,7 +57,7 @@ def test_handover_shows_both_fences_until_the_animals_have_crossed(ranch, deskto
     click_button(desktop, "Send to")
     follow_link(desktop, "Its animals")
     ranch.deliver_fences()
-    expect(desktop.get_by_text("Still in the previous paddock")).to_have_count(2)
+    expect(desktop.get_by_text("An earlier fence still applies")).to_have_count(2)
     expect(desktop.locator(".previous-fence")).to_be_visible()
     check_screen(desktop, "handover")
     for index, animal_id in enumerate(["Bella", "Canción"] * 4):
@@ -151,7 +151,7 @@ def test_saving_a_paddock_does_not_silently_overwrite_a_reshape(ranch, desktop):
     desktop.get_by_label("Name").fill("Creek")
     reshaped = ranch.put_feature("paddocks/River", "River", (600, 0, 1400, 300))
     click_button(desktop, "Save paddock")
-    expect(desktop.get_by_role("alert")).to_contain_text("someone else")
+    expect(desktop.get_by_role("alert")).to_contain_text("changed since you opened it")
     click_button(desktop, "Save paddock")
     expect(desktop.get_by_role("link", name="Creek")).to_be_visible()
     assert ranch.call_api("GET", "/paddocks/River")["geometry"] == reshaped["geometry"]

@@ -44,6 +44,7 @@ class MoveChange(Struct, frozen=True, order=True):
 class ChangeSet(Struct, frozen=True):
     digest: str = ""
     herd_keys: list[str] = []  # The change affects these herds.
+    herd_ids: dict[str, str] = {}  # These were their ids at the time, by key. Release 0.3.0 stored none.
     fences: list[FenceChange] = []
     added_moves: list[MoveChange] = []
     dropped_moves: list[MoveChange] = []
@@ -103,6 +104,7 @@ def compare_states(before: PlanState, after: PlanState) -> ChangeSet:
     ]
     change_set = ChangeSet(
         herd_keys=sorted(herd_keys),
+        herd_ids={key: (after.herds.get(key) or before.herds[key]).herd_id for key in sorted(herd_keys)},
         fences=sorted(fences, key=lambda each: (each.herd_id, -len(each.dev_euis), each.dev_euis)),
         added_moves=_list_move_changes(added),
         dropped_moves=_list_move_changes(dropped),

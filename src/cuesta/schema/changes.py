@@ -69,6 +69,10 @@ class ChangeSet(Change):
 class RecordedChange(ChangeSet, AssessedResult):
     """A change in a ranch's history, with the warnings that were given."""
 
+    herd_id: str | None = Field(
+        default=None, description="In the list of one herd's changes, the id that the herd had at the time."
+    )
+
 
 class ChangeResult(AssessedResult):
     changes: ChangeSet

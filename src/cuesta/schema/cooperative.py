@@ -29,6 +29,7 @@ class EventSelection(RequestModel):
     type: list[EventType] = Field(default=[], description="Repeatable. By default, every type.")
     ranch_id: RanchId | None = None
     animal: Name | None = Field(default=None, description="An ear tag or a DevEUI.")
+    search: Name | None = Field(default=None, description="Part of an ear tag or a DevEUI.")
     since: _Time | None = None
     until: _Time | None = None
 

@@ -74,7 +74,10 @@ async def list_changes(
     limit = min(limit, MAX_EDIT_PAGE_SIZE)
     async with context.read_ranch(ranch_id) as ranch:
         records = await change_records.list_changes(ranch, herd_id=herd_id, after=cursor, limit=limit + 1)
-    items = await asyncio.to_thread(lambda: [_convert_record(record) for record in records[:limit]])
+        herd_key = next(iter((await load_plans(ranch, [herd_id], with_collars=False)).herds), "")
+    items = await asyncio.to_thread(
+        lambda: [_convert_record(record, herd_key, herd_id) for record in records[:limit]]
+    )
     return Page(items=items, next_cursor=str(records[limit - 1].revision) if records[limit:] else None)
 
 
@@ -121,5 +124,11 @@ def _prioritize_release(operation: PlanOperation) -> PlanOperation:
     return replace(operation.set_urgency(True), timeout_s=BULK_TIMEOUT_S)
 
 
-def _convert_record(record: change_records.ChangeRecord) -> RecordedChange:
-    return RecordedChange(**dict(convert_change(record)), warnings=convert_warnings(record.summary.warnings))
+def _convert_record(
+    record: change_records.ChangeRecord, herd_key: str, herd_id: str | None
+) -> RecordedChange:
+    return RecordedChange(
+        **dict(convert_change(record)),
+        herd_id=record.summary.change_set.herd_ids.get(herd_key, herd_id),
+        warnings=convert_warnings(record.summary.warnings),
+    )

@@ -96,4 +96,5 @@ async def _convert_selection(database: Database, selection: EventSelection) -> E
         selection.animal,
         selection.since.timestamp() if selection.since else None,
         selection.until.timestamp() if selection.until else None,
+        selection.search,
     )

@@ -15,7 +15,7 @@ async def search_collars(database: Database, text: str, limit: int) -> list[dict
 
     Case and white space are ignored, and so are the separators with which a label prints a DevEUI.
     """
-    pattern = _build_ear_tag_pattern(text)
+    pattern = build_ear_tag_pattern(text)
     rows = await database.fetch(
         """
         SELECT dev_eui, animal_id, herd_id, ranch_id, name AS ranch_name, retired_at IS NOT NULL AS is_retired
@@ -23,7 +23,7 @@ async def search_collars(database: Database, text: str, limit: int) -> list[dict
         ORDER BY animal_id ~ $3 IS NOT TRUE, is_retired, dev_eui LIMIT $4
         """,
         pattern,
-        _extract_dev_eui_part(text),
+        extract_dev_eui_part(text),
         rf"^\s*{pattern}\s*$",
         limit,
     )
@@ -48,17 +48,17 @@ async def search_former_animals(ranch: RanchSnapshot, text: str, limit: int) -> 
         ORDER BY length(animal_id), animal_id LIMIT $4
         """,
         ranch.ranch_id,
-        _build_ear_tag_pattern(text),
-        _extract_dev_eui_part(text),
+        build_ear_tag_pattern(text),
+        extract_dev_eui_part(text),
         limit,
     )
     return [dict(row) for row in rows]
 
 
-def _build_ear_tag_pattern(text: str) -> str:
+def build_ear_tag_pattern(text: str) -> str:
     """The pattern has both cases, because the database's locale may fold only ASCII."""
     return r"\s*".join(f"(?:{re.escape(each)}|{re.escape(each.upper())})" for each in normalize_ear_tag(text))
 
 
-def _extract_dev_eui_part(text: str) -> str | None:
+def extract_dev_eui_part(text: str) -> str | None:
     return re.sub(r"[-:\s]", "", text).upper() or None

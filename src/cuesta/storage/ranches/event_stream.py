@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 from cuesta.domain.ear_tags import normalize_ear_tag
 from cuesta.event_types import EventType
+from cuesta.storage.collars.search import build_ear_tag_pattern, extract_dev_eui_part
 from cuesta.storage.connection.database import Connection, Database
 
 NUMBERING_BATCH_SIZE = 5000
@@ -31,6 +32,7 @@ _SELECT_EVENTS = """
         AND (ranch_id = $4 OR $4 IS NULL) AND (occurred_at >= $5 OR $5 IS NULL)
         AND (occurred_at < $6 OR $6 IS NULL)
         AND (dev_eui = ANY ($7) AND (dev_eui = $8 OR animal_id = ANY ($9)) OR $7 IS NULL)
+        AND (dev_eui = ANY ($11) AND (animal_id ~ $12 OR strpos(dev_eui, $13) > 0) OR $11 IS NULL)
 """
 
 
@@ -40,6 +42,7 @@ class EventFilter(NamedTuple):
     animal: str | None = None  # This is an ear tag or a DevEUI.
     since: float | None = None
     until: float | None = None
+    search: str | None = None  # This is part of an ear tag or a DevEUI.
 
 
 async def number_events(database: Database) -> None:
@@ -83,6 +86,7 @@ async def list_events(
             selection.animal and selection.animal.upper(),
             spellings,
             limit,
+            *await _search_animals(connection, selection.search),
         )
     return [dict(row) for row in rows]
 
@@ -96,3 +100,14 @@ async def _find_animal(connection: Connection, name: str) -> tuple[set[str], set
     )
     rows = [row for row in rows if normalize_ear_tag(row["animal_id"]) == normalize_ear_tag(name)]
     return {name.upper(), *(row["dev_eui"] for row in rows)}, {row["animal_id"] for row in rows}
+
+
+async def _search_animals(
+    connection: Connection, text: str | None
+) -> tuple[list[str] | None, str, str | None]:
+    """Return the DevEUIs that `text` can refer to, its pattern as an ear tag, and its form in a DevEUI."""
+    if not text:
+        return None, "", None
+    parts = build_ear_tag_pattern(text), extract_dev_eui_part(text)
+    query = "SELECT DISTINCT dev_eui FROM periods WHERE animal_id ~ $1 OR strpos(dev_eui, $2) > 0"
+    return [row["dev_eui"] for row in await connection.fetch(query, *parts)], *parts

@@ -63,15 +63,11 @@ export class ApiClient {
     return this.#requestJson(method, path, { ...options, headers, body: JSON.stringify(body) });
   }
 
-  async uploadFile(path, file, query) {
-    const headers = { "Content-Type": "application/octet-stream" };
+  /** `options` is { query, headers, signal }. */
+  async uploadFile(path, file, options) {
+    const headers = { "Content-Type": "application/octet-stream", ...options.headers };
     try {
-      return await this.#requestJson("POST", path, {
-        body: file,
-        query,
-        headers,
-        timeoutMs: UPLOAD_TIMEOUT_MS,
-      });
+      return await this.#requestJson("POST", path, { ...options, body: file, headers, timeoutMs: UPLOAD_TIMEOUT_MS });
     } catch (error) {
       throw Object.assign(error, { isFileError: [409, 413, 422].includes(error.status) });
     }

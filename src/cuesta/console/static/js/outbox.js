@@ -19,8 +19,8 @@ class Outbox {
   }
 
   /**
-   * Send `request`, which is { method, path, body, query, headers, idempotencyKey, mayHaveArrived }, until
-   * its outcome is known. `label` names it.
+   * Send `request`, which is { method, path, body or file, query, headers, idempotencyKey, mayHaveArrived },
+   * until its outcome is known. `label` names it.
    * If the element `origin` has left the page by then, the outbox shows the outcome.
    */
   async saveOnce(api, request, label, origin) {
@@ -83,7 +83,7 @@ function createEntryNotice({ label, outcome }) {
   return createNotice("good", label, translate("Saved."));
 }
 
-async function sendWithRetries(api, { method = "POST", path, body, query, ...request }, signal) {
+async function sendWithRetries(api, { method = "POST", path, body, file, query, ...request }, signal) {
   const headers = { ...request.headers, "Idempotency-Key": request.idempotencyKey };
   // This uses the wall clock, so that a phone that wakes up hours later does not send an old request.
   const deadline = Date.now() + SAVE_TIMEOUT_MS;
@@ -92,7 +92,8 @@ async function sendWithRetries(api, { method = "POST", path, body, query, ...req
     const wasOnline = navigator.onLine;
     headers["Attempt-Time"] = String(Date.now() / 1000);
     try {
-      return await api.send(method, path, body, { query, headers, signal });
+      const options = { query, headers, signal };
+      return await (file ? api.uploadFile(path, file, options) : api.send(method, path, body, options));
     } catch (error) {
       const isRefusal = error.status >= 400 && error.status < 500;
       if (isRefusal && (!mayHaveArrived || error.refusesEarlierAttempts)) throw error;

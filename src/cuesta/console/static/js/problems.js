@@ -47,7 +47,7 @@ const PROBLEMS = {
   plan_changed: describeConflict,
   feature_changed: () =>
     translate(
-      "Not saved: someone else changed this meanwhile, to the dashed shape. Save again to apply your changes to it.",
+      "This has changed since you opened it, and now has the dashed shape. Save again to apply your changes to it.",
     ),
   superseded: () => translate("There is nothing to undo: a later change has replaced this one."),
   nothing_to_undo: () => translate("This herd has no earlier change to undo."),
@@ -63,6 +63,7 @@ const PROBLEMS = {
   key_change: (parameters) =>
     translate("Collar {dev_eui} is registered with another key. Leave the key empty to keep it.", parameters),
   placeholder_key: IMPORT_PROBLEMS.placeholder_key,
+  duplicate_key: (parameters) => translate("Collar {dev_eui} has the same key as another collar.", parameters),
   herd_exists: (parameters) => translate("A herd called {herd_id} already exists.", parameters),
   herd_not_empty: () => translate("The herd still has animals."),
   collar_in_use: () => translate("Another animal wears that collar. Retire it there first."),

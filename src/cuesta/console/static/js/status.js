@@ -23,7 +23,7 @@ const CAUSE_LABELS = {
   wrong_clock: translate("Its clock is wrong: it gets each move only when that is due"),
   no_valid_time: translate("Its clock is wrong: it gets each move only when that is due"),
   awaiting_report: translate("Waiting for its next report"),
-  awaiting_downlink: translate("Waiting for gateway airtime"),
+  awaiting_downlink: translate("Has not yet received all of its fence"),
 };
 
 export const DELIVERY_LABELS = {
@@ -39,9 +39,10 @@ const CONTAINMENT_LABELS = {
   no_fence: translate("Not fenced"),
 };
 
+// An open fence does not say where the animal is: it can already be in the new paddock, or never have left it.
 const HANDOVER_LABELS = {
-  open: translate("Still in the previous paddock"),
-  straggling: translate("More than one paddock behind"),
+  open: translate("An earlier fence still applies"),
+  straggling: translate("Several earlier fences still apply"),
 };
 
 const CHANGE_LABELS = {
@@ -83,9 +84,14 @@ export function describeCollar(collar) {
   return CAUSE_LABELS[cause] ?? DELIVERY_LABELS[getDeliveryState(collar)];
 }
 
-export function describeContainment({ containment, handover, is_unfenced: isUnfenced }) {
-  if (isUnfenced) return translate("No fence holds it");
-  return (containment !== "escaped" && HANDOVER_LABELS[handover]) || CONTAINMENT_LABELS[containment];
+export function describeContainment(collar) {
+  const { containment, handover, flags } = collar;
+  const isContained = containment === "contained";
+  if (collar.is_unfenced) return translate("No fence holds it");
+  if (isContained && flags.includes("silent")) return translate("Was inside when last heard");
+  if (containment !== "escaped" && handover !== "none") return HANDOVER_LABELS[handover];
+  if (isContained && !collar.has_due_fence) return translate("Inside the last fence that it received");
+  return CONTAINMENT_LABELS[containment];
 }
 
 /** `fence` is an edit, a fence or move of a change set, or null. */
@@ -147,18 +153,27 @@ export function describeReadiness(herd, isCurrent) {
     animals: describeAnimalCounts(herd),
     detail: joinDetails(
       alert && verdict.title,
-      translate("{fence}: {count} of {total} confirmed", parameters),
+      isCancellingMoves(herd)
+        ? translate("{fence}, sent again to cancel stored moves: {count} of {total} confirmed", parameters)
+        : translate("{fence}: {count} of {total} confirmed", parameters),
       herd.waiting_count && edit?.estimate && describeEstimate(edit.estimate),
     ),
     counts: { good: herd.ready_count, empty: herd.waiting_count, bad: herd.attention_count },
   };
 }
 
+/** Only a new version of the due fence removes a stored move, so collars must confirm a fence that they have. */
+function isCancellingMoves({ current_edit: edit, last_change: change, ...herd }) {
+  const dueAt = Math.max(...[edit?.created_at, edit?.activate_at ?? edit?.created_at].map(Date.parse));
+  const isAwaited = herd.may_still_switch_count > 0 && herd.ready_count < herd.collar_count;
+  return isAwaited && Date.parse(change?.created_at) > dueAt && edit.versions.length > 1;
+}
+
 function describeAnimalCounts(herd) {
   const describeCount = (label, count) => count > 0 && `${label}: ${formatNumber(count)}`;
   return joinDetails(
     describeCount(translate("Inside"), herd.inside_count),
-    describeCount(translate("Still in the previous paddock"), herd.previous_count),
+    describeCount(translate("An earlier fence still applies"), herd.previous_count),
     describeCount(translate("Unfenced"), herd.unfenced_count),
     describeCount(translate("Escaped"), herd.escaped_count),
   );

@@ -40,7 +40,7 @@ export function createChangeSummary(store, changes) {
 }
 
 /** Present a dropped and an added move of one herd to one paddock as a single move with a new time. */
-function classifyMoves(changes) {
+export function classifyMoves(changes) {
   const dropped = [...changes.dropped_moves];
   const moves = changes.added_moves.map((move) => {
     const isSameMove = (other) =>

@@ -8,9 +8,12 @@ import { createDestinationField } from "./destination-field.js";
 import { showReview } from "./review.js";
 import { createAllClear } from "./warnings.js";
 
-/** `buildRequest(formData)` returns { path, body } without the fence. The view ends at `returnRoute`. */
+/**
+ * `buildRequest(formData)` returns { path, body } without the fence, and `checkPreview?(formData, preview)`
+ * throws if the result contradicts the form. The view ends at `returnRoute`.
+ */
 export function createFenceFormView(context, options, ...fields) {
-  const { title, herd, returnRoute, buildRequest, markedShapes = [] } = options;
+  const { title, herd, returnRoute, buildRequest, checkPreview, markedShapes = [] } = options;
   const { map, buildLink, navigate } = context;
   const destination = createDestinationField(context, herd, markedShapes);
   const form = createForm(
@@ -29,7 +32,10 @@ export function createFenceFormView(context, options, ...fields) {
       herd,
       submitLabel: body.urgent ? translate("Send to the collars urgently") : translate("Send to the collars"),
       buildRequest: () => request,
-      createDetails: showPreview,
+      createDetails: (preview) => {
+        checkPreview?.(formData, preview);
+        return showPreview(preview);
+      },
       createRemedy: offerCorridor,
       onSaved: () => navigate(...returnRoute),
     };

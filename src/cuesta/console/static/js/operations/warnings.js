@@ -40,7 +40,8 @@ export function createRiskReview({ store, map }, warnings, createRemedy) {
 }
 
 export function createAllClear(warnings) {
-  return !warnings.some(isRisk) && createNotice("good", translate("No warnings"));
+  const isClear = warnings.every((warning) => !isRisk(warning) && CHANGE_SET_CODES.includes(warning.code));
+  return isClear && createNotice("good", translate("No warnings"));
 }
 
 /** Collars report and colleagues change the map between a dry run and the save, so risks can be new. */

@@ -73,7 +73,7 @@ export function createImportView(context, definition) {
 
   async function showPreview(file, choices, warning) {
     const query = { ...choices, copy_plan_from: answers.copy_plan_from };
-    const preview = await context.api.uploadFile(path, file, { ...query, dry_run: true }).catch((error) => {
+    const preview = await context.api.uploadFile(path, file, { query: { ...query, dry_run: true } }).catch((error) => {
       askQuestions(error);
       throw error;
     });
@@ -85,7 +85,8 @@ export function createImportView(context, definition) {
       {
         submitLabel: saveLabel,
         secondaryButton: createButton(translate("Other file"), showFileForm),
-        onSubmit: () => (isOutdated() ? showPreview(file, nextQuery) : saveFile(file, query, preview)),
+        onSubmit: (_, saveOnce) =>
+          isOutdated() ? showPreview(file, nextQuery) : saveFile(saveOnce, file, query, preview),
       },
       warning && createWarning(warning),
       createRiskReview(context, preview.warnings),
@@ -106,13 +107,10 @@ export function createImportView(context, definition) {
     showStep(step, form);
   }
 
-  async function saveFile(file, query, { digest }) {
+  async function saveFile(saveOnce, file, query, { digest }) {
+    const saveQuery = { ...query, ...definition.saveQuery, expected_changes: digest };
     try {
-      await context.api.uploadFile(path, file, {
-        ...query,
-        ...definition.saveQuery,
-        expected_changes: digest,
-      });
+      await saveOnce(context.api, { path, file, query: saveQuery }, title);
     } catch (error) {
       if (error.code !== "import_changed") throw error;
       return showPreview(file, query, translate("The ranch changed meanwhile. Check this new preview."));

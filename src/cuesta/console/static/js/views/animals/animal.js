@@ -59,7 +59,7 @@ export function createAnimalView(context, devEui) {
         createLinkButton(translate("History and proof"), buildLink("animal-history", getAnimalName(collar))),
         context.canEdit && createActions(context, collar),
       ),
-      createDeliveryTrace(context, tracePoller),
+      createDeliveryTrace(context, collar, tracePoller),
     );
   }
 

@@ -29,7 +29,7 @@ const STATE_LABELS = {
   cancelled: translate("Withdrawn before it was sent"),
 };
 
-export function createDeliveryTrace({ store }, { data: trace, isCurrent }) {
+export function createDeliveryTrace({ store }, collar, { data: trace, isCurrent }) {
   if (!trace || !isCurrent || !(trace.waiting_reason || trace.uplinks.length)) return null;
   const { ranch, gateways } = store.state;
   const getGatewayName = (id) => gateways.find((each) => each.gateway_id === id)?.label ?? id;
@@ -38,10 +38,12 @@ export function createDeliveryTrace({ store }, { data: trace, isCurrent }) {
     .map(({ time, gatewayId, title, detail }) =>
       createRow({ title, details: [joinDetails(formatAge(time, ranch.time), getGatewayName(gatewayId)), detail] }),
     );
+  // The next report will not end the wait of a collar that has a fault, which the page names above.
+  const hasOtherCause = trace.waiting_reason === "awaiting_report" && collar.flags.length > 0;
   return createSection(
     translate("Delivery"),
     trace.waiting_reason && [
-      createParagraph(REASON_LABELS[trace.waiting_reason]),
+      !hasOtherCause && createParagraph(REASON_LABELS[trace.waiting_reason]),
       createHint(
         translate("Parts of the fence received: {held} of {total}", {
           held: trace.held_fragment_indices.length,

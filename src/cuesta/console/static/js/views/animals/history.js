@@ -48,6 +48,8 @@ export function createAnimalHistoryView(context, name) {
   }
 
   function update() {
+    if (poller.error?.code === "not_found")
+      return patchChildren(content, createEmptyState(translate("This ranch has no record of that animal.")));
     if (!poller.data) return patchChildren(content, createPlaceholder(poller));
     const entries = listEntries(poller.data.statement, store.state.ranch);
     entries.sort((left, right) => Date.parse(right.time) - Date.parse(left.time));

@@ -22,7 +22,7 @@ export function createEventsView(context) {
       "div.field-row.even",
       {},
       createField(translate("Type"), createSelect({ name: "type" }, typeOptions)),
-      createFilter(translate("Ear tag or DevEUI"), "animal", "search"),
+      createFilter(translate("Ear tag or DevEUI"), "search", "search"),
     ),
     createFilter(translate("From"), "since", "datetime-local"),
     createFilter(translate("Until"), "until", "datetime-local"),
@@ -37,11 +37,11 @@ export function createEventsView(context) {
 
 // Ranches can lie in different time zones, so this page reads and shows times in that of the browser.
 function readSelection(form) {
-  const { type, animal, since, until } = Object.fromEntries(new FormData(form));
+  const { type, search, since, until } = Object.fromEntries(new FormData(form));
   const convertTime = (localTime) => (localTime ? new Date(localTime).toJSON() : null);
   return {
     type: type || Object.keys(EVENT_TYPES),
-    animal: animal.trim() || null,
+    search: search.trim() || null,
     since: convertTime(since),
     until: convertTime(until),
   };

@@ -12,7 +12,7 @@ import {
 import { patchChildren } from "../../dom.js";
 import { formatNames, joinDetails } from "../../format.js";
 import { translate } from "../../i18n.js";
-import { describeAnimals, describeFenceChange } from "../../operations/change-summary.js";
+import { classifyMoves, describeAnimals, describeFenceChange } from "../../operations/change-summary.js";
 import { describeAuthor, getChangeName, getFenceName } from "../../status.js";
 import { createProofCard } from "../proof-card.js";
 
@@ -62,14 +62,23 @@ export function createHistoryView(context, herdId) {
 
 function createChangeRow(store, change) {
   const listNames = (moves) => ({ names: formatNames(moves.map(getFenceName)) });
+  const selectOwn = (entries) => entries.filter((entry) => entry.herd_id === change.herd_id);
+  const { added, rescheduled, dropped } = classifyMoves({
+    added_moves: selectOwn(change.added_moves),
+    dropped_moves: selectOwn(change.dropped_moves),
+  });
   return createRow({
     title: getChangeName(change),
     details: [
-      ...change.fences.map((each) =>
+      ...selectOwn(change.fences).map((each) =>
         joinDetails(describeFenceChange(each), describeAnimals(store, each.dev_euis)),
       ),
-      change.added_moves.length && translate("Planned: {names}", listNames(change.added_moves)),
-      change.dropped_moves.length && translate("Dropped: {names}", listNames(change.dropped_moves)),
+      added.length && translate("Planned: {names}", listNames(added)),
+      rescheduled.length && translate("At a new time: {names}", listNames(rescheduled)),
+      dropped.length &&
+        (change.kind === "release"
+          ? translate("Suspended: {names}", listNames(dropped))
+          : translate("Dropped: {names}", listNames(dropped))),
       describeAuthor(change, store.state.ranch),
     ],
   });

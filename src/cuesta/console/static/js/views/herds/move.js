@@ -40,10 +40,17 @@ export function createMoveView(context, herdId) {
   });
   return createFenceFormView(
     context,
-    { title: translate("Move {id}", herd), herd, returnRoute: ["herd", herd.id], buildRequest },
+    { title: translate("Move {id}", herd), herd, returnRoute: ["herd", herd.id], buildRequest, checkPreview },
     timing,
     timeField,
     herd.scheduled_count > 0 &&
       createRadioGroup(translate("Moves planned for later"), "later", SCHEDULED_MOVE_OPTIONS, "keep"),
   );
+}
+
+/** The API replaces a move at the same time even if the others are kept. */
+function checkPreview(formData, preview) {
+  const time = (preview.destination ?? preview).activate_at;
+  if (formData.get("later") === "keep" && preview.changes.dropped_moves.some((move) => move.activate_at === time))
+    throw new Error(translate("Another move is planned at that time. Choose another time, or cancel that move."));
 }

@@ -5,12 +5,15 @@ import { addDays, convertToLocalTime, getNextDawn } from "../../format.js";
 
 export class PlanDraft {
   moves = [];
-  isModified = false;
   #ranch;
   #knownEdits = [];
 
   constructor(ranch) {
     this.#ranch = ranch;
+  }
+
+  get isModified() {
+    return this.moves.length !== this.#knownEdits.length || !this.moves.every((move) => this.isUnchanged(move));
   }
 
   clone() {
@@ -28,16 +31,19 @@ export class PlanDraft {
       source: { id: edit.id, urgent: edit.urgent, handover: edit.handover },
       saved: edit,
     });
+    const matchedEdits = new Set(successors.values());
+    const newMoves = edits.filter((edit) => !matchedEdits.has(edit)).map(convertEdit);
+    // The draft's own moves arrive as new ones if it was saved and the response was lost.
+    const isSaved = ({ localTime, fence }) =>
+      newMoves.some((move) => move.localTime === localTime && move.fence.paddock_name === fence.paddock_name);
     const followMove = (move) => {
-      if (!move.saved) return move;
+      if (!move.saved) return isSaved(move) ? [] : move;
       const edit = successors.get(move.saved.id);
       if (edit?.id === move.saved.id) return { ...move, saved: edit };
       if (this.isUnchanged(move)) return edit ? convertEdit(edit) : [];
       return edit ? { ...convertEdit(edit), localTime: move.localTime } : { ...move, saved: undefined };
     };
-    const matchedEdits = new Set(successors.values());
-    const newEdits = edits.filter((edit) => !matchedEdits.has(edit));
-    this.moves = sortMoves([...this.moves.flatMap(followMove), ...newEdits.map(convertEdit)]);
+    this.moves = sortMoves([...this.moves.flatMap(followMove), ...newMoves]);
     this.#knownEdits = edits;
   }
 
@@ -89,7 +95,6 @@ export class PlanDraft {
 
   #setMoves(moves) {
     this.moves = sortMoves(moves);
-    this.isModified = true;
   }
 
   #getLocalTime(edit) {

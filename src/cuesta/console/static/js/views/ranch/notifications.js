@@ -67,7 +67,7 @@ function createDestinationCard(context, destination) {
   return createElement(
     "article.card",
     {},
-    createCardHeader(destination.id, joinDetails(destination.service, LANGUAGE_NAMES[destination.language])),
+    createCardHeader(destination.id, joinDetails(getServiceName(destination), LANGUAGE_NAMES[destination.language])),
     createFacts([translate("Belongs to"), describeHolder(destination)]),
     createDeliveryNotice(destination, context.store.state.ranch),
     createHint(joinDetails(...labels) || translate("No events are selected.")),
@@ -258,4 +258,9 @@ function confirmDeletion({ api, refreshData }, { id }) {
       await refreshData();
     },
   });
+}
+
+/** Every other service has a proper name. */
+function getServiceName({ service }) {
+  return service === "Signed webhook" ? translate("Signed webhook") : service;
 }

@@ -1,6 +1,6 @@
-"""False statements of the console. Each test asserts the correct behaviour, and is an expected failure.
+"""The console makes no false statement.
 
-A test waits for content that appears with or without the bug, and then reads the page once.
+A test waits for content that appears with or without the false statement, and then reads the page once.
 """
 
 import itertools
@@ -13,12 +13,6 @@ from playwright.sync_api import expect
 from cuesta.protocol.collar import Collar
 from cuesta.simulator.world.network_server.tts_messages import Device, encode_message
 from tests.reproductions.support.times import parse_time, wait_until
-from tests.reproductions.support.violations import (
-    IS_CONTROL,
-    ViolationError,
-    assert_no_violations,
-    mark_open_bug,
-)
 from tests.support.browser import (
     DESKTOP,
     TIMEOUT_MS,
@@ -30,8 +24,6 @@ from tests.support.browser import (
 )
 from tests.support.cluster import execute_statement
 from tests.support.console_ranch import TIME_ZONE, ConsoleRanch, get_dawn, run_backend_in_thread
-
-pytestmark = mark_open_bug()
 
 COWS = ("Bella", "Canción")
 TIMEOUT_S = TIMEOUT_MS / 1000
@@ -51,13 +43,7 @@ def isolated_backend(tmp_path):
 
 def assert_text_absent(locator, *false_statements):
     text = locator.text_content()
-    assert_no_violations(f"{each!r} appears in {text!r}" for each in false_statements if each in text)
-
-
-def assert_no_contradiction(locator, statement, opposite):
-    text = locator.text_content()
-    if statement in text and opposite in text:
-        raise ViolationError(f"both {statement!r} and {opposite!r} appear in {text!r}")
+    assert not [each for each in false_statements if each in text], text
 
 
 def exchange_until(ranch, predicate):
@@ -113,26 +99,29 @@ def open_delivery_trace(ranch, page):
 
 def test_herd_history_omits_other_herds_after_an_undone_release(ranch, desktop):
     ranch.move_herd("cows", "Home")
-    if not IS_CONTROL:
-        ranch.move_herd("bulls", "River")
-        ranch.move_herd("bulls", "Hill", activate_at=get_dawn(2).isoformat())
+    ranch.move_herd("bulls", "River")
+    ranch.move_herd("bulls", "Hill", activate_at=get_dawn(2).isoformat())
     ranch.sign_in(desktop)
     follow_link(desktop, "Emergency")
     click_button(desktop, "Release all animals")
     click_button(desktop, "Undo the release")
     confirm_dialog(desktop, "Restore fences")
-    follow_link(desktop, "Herds", "cows", "History and proof")
-    assert_text_absent(desktop.locator(".list", has_text="Change undone"), "River", "Hill")
+    expect(desktop.get_by_role("dialog")).to_have_count(0)
+    ranch.call_api("PATCH", "/herds/bulls", id="steers")
+    ranch.call_api("PATCH", "/herds/cows", id="bulls")
+    desktop.goto(f"{ranch.console_url}#/ranches/{ranch.id}/history/bulls")
+    history = desktop.locator(".list", has_text="Change undone")
+    expect(history).to_contain_text("No fence → Home")
+    assert_text_absent(history, "River", "Hill")
 
 
 def test_herd_history_does_not_call_a_postponed_move_dropped(ranch, desktop):
     move = plan_move(ranch)
-    if not IS_CONTROL:
-        postponed = {"id": move["id"], "activate_at": get_dawn(3).isoformat()}
-        ranch.call_api("PUT", "/herds/cows/plan", moves=[postponed])
+    postponed = {"id": move["id"], "activate_at": get_dawn(3).isoformat()}
+    ranch.call_api("PUT", "/herds/cows/plan", moves=[postponed])
     ranch.sign_in(desktop)
     follow_link(desktop, "cows", "History and proof")
-    assert_text_absent(desktop.locator(".list", has_text="by Luis"), "Dropped")
+    assert_text_absent(desktop.locator(".list", has_text="At a new time: Hill"), "Dropped")
 
 
 def test_plan_lists_each_move_once_after_a_lost_response(ranch, desktop):
@@ -147,41 +136,36 @@ def test_plan_lists_each_move_once_after_a_lost_response(ranch, desktop):
     click_button(desktop, "Hill")
     desktop.get_by_label("First move").fill(f"{get_dawn(2):%Y-%m-%dT%H:%M}")
     click_button(desktop, "Review plan")
-    if IS_CONTROL:
+    desktop.route(re.compile(r"/plan\?expected_changes"), drop_response)
+    with desktop.expect_event("requestfailed", lambda request: request.method == "PUT"):
         click_button(desktop, "Save plan")
-        follow_link(desktop, "Plan moves")
-    else:
-        desktop.route(re.compile(r"/plan\?expected_changes"), drop_response)
-        with desktop.expect_event("requestfailed", lambda request: request.method == "PUT"):
-            click_button(desktop, "Save plan")
-        click_button(desktop.locator(".outbox"), "Stop")
-        click_button(desktop, "Go back")
-        desktop.unroute_all(behavior="ignoreErrors")
+    click_button(desktop.locator(".outbox"), "Stop")
+    click_button(desktop, "Go back")
+    desktop.unroute_all(behavior="ignoreErrors")
     assert_text_absent(desktop.locator(".timeline", has_text="Stored on"), "Not saved yet")
 
 
 def test_animals_counted_in_the_previous_paddock_are_not_listed_as_inside(ranch, desktop):
     fence_cows(ranch)
-    if not IS_CONTROL:
-        ranch.move_herd("cows", "Hill")
+    ranch.move_herd("cows", "Hill")
     ranch.sign_in(desktop)
     follow_link(desktop, "cows")
     panel = desktop.locator(".panel", has=locate_verdict(desktop))
-    assert_no_contradiction(panel, "Still in the previous paddock: 2", "Inside its fence")
+    expect(panel).to_contain_text("An earlier fence still applies: 2")
+    expect(panel.get_by_text("Inside the last fence that it received")).to_have_count(2)
 
 
 def test_animals_are_not_in_the_previous_paddock_after_an_immediate_undo(ranch, desktop):
     fence_cows(ranch)
-    if not IS_CONTROL:
-        ranch.move_herd("cows", "Hill")
-        exchange_until(ranch, lambda _: all(ranch.get_collar(each)["handover"] == "open" for each in COWS))
-        ranch.call_api("POST", "/herds/cows/undo")
-        deliver_plan(ranch)
-        for animal_id in COWS:
-            send_uplink_and_wait(ranch, animal_id)
+    ranch.move_herd("cows", "Hill")
+    exchange_until(ranch, lambda _: all(ranch.get_collar(each)["handover"] == "open" for each in COWS))
+    ranch.call_api("POST", "/herds/cows/undo")
+    deliver_plan(ranch)
+    for animal_id in COWS:
+        send_uplink_and_wait(ranch, animal_id)
     ranch.sign_in(desktop)
     follow_link(desktop, "cows")
-    assert_text_absent(locate_verdict(desktop), "Still in the previous paddock")
+    expect(locate_verdict(desktop)).to_contain_text("An earlier fence still applies: 2")
 
 
 def test_keeping_planned_moves_does_not_drop_one_at_the_same_time(ranch, desktop):
@@ -189,12 +173,10 @@ def test_keeping_planned_moves_does_not_drop_one_at_the_same_time(ranch, desktop
     ranch.sign_in(desktop)
     start_move(desktop, "cows", "River")
     desktop.get_by_label("At a set time").check()
-    desktop.get_by_label(TIME_ZONE).fill(f"{get_dawn(3 if IS_CONTROL else 2):%Y-%m-%dT%H:%M}")
+    desktop.get_by_label(TIME_ZONE).fill(f"{get_dawn(2):%Y-%m-%dT%H:%M}")
     desktop.get_by_label("Keep them").check()
     click_button(desktop, "Review move")
-    refusal = desktop.locator("form [role=alert] .notice")
-    expect(desktop.get_by_role("button", name="Send to").or_(refusal)).to_be_visible()
-    assert_text_absent(desktop.locator(".panel"), "Moves that will not happen")
+    expect(desktop.get_by_text("Another move is planned at that time")).to_be_visible()
 
 
 def test_present_fence_stays_confirmed_when_the_plan_is_stopped(ranch, desktop):
@@ -203,21 +185,21 @@ def test_present_fence_stays_confirmed_when_the_plan_is_stopped(ranch, desktop):
     ranch.sign_in(desktop)
     follow_link(desktop, "cows")
     expect(locate_verdict(desktop)).to_contain_text("Home: 2 of 2 confirmed")
-    if not IS_CONTROL:
-        follow_link(desktop, "Plan moves")
-        click_button(desktop, "Stop the plan")
-        click_button(desktop, "Save plan")
-    assert_text_absent(locate_verdict(desktop), "Home: 0 of 2 confirmed")
+    follow_link(desktop, "Plan moves")
+    click_button(desktop, "Stop the plan")
+    click_button(desktop, "Save plan")
+    expect(locate_verdict(desktop)).to_contain_text(
+        "Home, sent again to cancel stored moves: 0 of 2 confirmed"
+    )
 
 
 def test_review_of_a_postponement_does_not_deny_its_warning(ranch, desktop):
     plan_move(ranch)
-    if not IS_CONTROL:
-        deliver_plan(ranch)
+    deliver_plan(ranch)
     ranch.sign_in(desktop)
     follow_link(desktop, "cows", "Plan moves")
     click_button(desktop, "Postpone all by a day")
-    assert_no_contradiction(desktop.locator("form", has_text="Save plan"), "a cancelled move", "No warnings")
+    assert_text_absent(desktop.locator("form", has_text="a cancelled move"), "No warnings")
 
 
 def test_part_of_an_ear_tag_finds_its_events(ranch, desktop):
@@ -230,7 +212,7 @@ def test_part_of_an_ear_tag_finds_its_events(ranch, desktop):
     expect(desktop.locator(".row", has_text="Bella").first).to_be_visible()
     other_rows = desktop.locator(".row", has_text="Canción")
     expect(other_rows.first).to_be_visible()
-    desktop.get_by_label("Ear tag or DevEUI").fill("Bella" if IS_CONTROL else "ella")
+    desktop.get_by_label("Ear tag or DevEUI").fill("ella")
     expect(other_rows).to_have_count(0)
     assert_text_absent(desktop.locator("body"), "No event matches")
 
@@ -238,9 +220,8 @@ def test_part_of_an_ear_tag_finds_its_events(ranch, desktop):
 @pytest.mark.usefixtures("downlink_loss")
 def test_animal_page_gives_one_reason_for_a_wait(ranch, desktop):
     ranch.move_herd("cows", "Home")
-    if not IS_CONTROL:
-        assert wait_until(lambda: ranch.send_uplink("Bella"), TIMEOUT_S)
-        send_uplink_and_wait(ranch, "Bella")
+    assert wait_until(lambda: ranch.send_uplink("Bella"), TIMEOUT_S)
+    send_uplink_and_wait(ranch, "Bella")
     # The gateway has airtime: the trace on the same page says that the fragment is queued.
     assert_text_absent(open_delivery_trace(ranch, desktop), "Waiting for gateway airtime")
 
@@ -266,29 +247,24 @@ def test_collar_that_receives_nothing_is_not_waiting_for_its_report(isolated_bac
 
     ranch.move_herd("cows", "Home")
     assert wait_until(transmit_and_check, TIMEOUT_S)
-    if IS_CONTROL:
-        ranch.send_uplink("Bella")  # The trace then has a queued fragment instead of a transmitted one.
     assert_text_absent(open_delivery_trace(ranch, desktop), "Waiting for its next report")
 
 
 def test_silent_collar_is_not_described_as_inside_its_fence(backend, ranch, desktop):
     fence_cows(ranch)
     send_uplink_and_wait(ranch, "Bella")
-    if not IS_CONTROL:
-        columns = ", ".join(
-            f"{name} = {name} - 37 * 60" for name in ("seen_at", "position_at", "reported_at")
-        )
-        statement = f"UPDATE contacts SET {columns} WHERE dev_eui = '{ranch.dev_euis['Bella']}'"
-        execute_statement(backend.cluster.database.url, statement)
-        assert ranch.get_collar("Bella")["flags"] == ["silent"]
+    columns = ", ".join(f"{name} = {name} - 37 * 60" for name in ("seen_at", "position_at", "reported_at"))
+    statement = f"UPDATE contacts SET {columns} WHERE dev_eui = '{ranch.dev_euis['Bella']}'"
+    execute_statement(backend.cluster.database.url, statement)
+    assert ranch.get_collar("Bella")["flags"] == ["silent"]
     ranch.sign_in(desktop)
     follow_link(desktop, "Animals", "Bella")
     panel = desktop.locator(".panel", has_text="Last heard", has_not_text="Status unknown")
-    assert_no_contradiction(panel, "Gone silent", "Inside its fence")
+    assert_text_absent(panel.filter(has_text="Gone silent"), "Inside its fence")
 
 
 def test_history_of_an_unknown_ear_tag_does_not_imply_that_it_existed(ranch, desktop):
-    ear_tag = "Bella" if IS_CONTROL else "unregistered"
+    ear_tag = "unregistered"
     ranch.sign_in(desktop)
     desktop.goto(f"{ranch.console_url}#/ranches/{ranch.id}/animal-history/{ear_tag}")
     panel = desktop.locator(".panel", has_text=f"History of {ear_tag}")
@@ -298,7 +274,7 @@ def test_history_of_an_unknown_ear_tag_does_not_imply_that_it_existed(ranch, des
 def test_printed_proof_does_not_label_an_ear_tag_as_a_collar(ranch, desktop):
     ranch.move_herd("cows", "Home")
     ranch.sign_in(desktop)
-    follow_link(desktop, *(["cows"] if IS_CONTROL else ["Animals", "Bella"]), "History and proof")
+    follow_link(desktop, "Animals", "Bella", "History and proof")
     desktop.get_by_text("Download a proof").click()
     with desktop.expect_download() as download:
         click_button(desktop, "Printable proof")
@@ -309,8 +285,7 @@ def test_printed_proof_does_not_label_an_ear_tag_as_a_collar(ranch, desktop):
 
 def test_service_of_a_webhook_is_translated(browser, empty_ranch):
     with open_page(browser, DESKTOP, locale="es-ES") as page:
-        if not IS_CONTROL:
-            empty_ranch.call_api("PUT", "/destinations/Establo", url=empty_ranch.console_url)
+        empty_ranch.call_api("PUT", "/destinations/Establo", url=empty_ranch.console_url)
         page.goto(f"{empty_ranch.console_url}#token={empty_ranch.create_token(role='owner')['token']}")
         follow_link(page, "Más", "Avisos")
         panel = page.locator(".panel", has=page.get_by_role("heading", name="Avisos"))
@@ -318,9 +293,8 @@ def test_service_of_a_webhook_is_translated(browser, empty_ranch):
 
 
 def test_viewer_and_observer_have_different_spanish_names(browser, empty_ranch):
-    with open_page(browser, DESKTOP, locale="en-GB" if IS_CONTROL else "es-ES") as page:
+    with open_page(browser, DESKTOP, locale="es-ES") as page:
         with page.expect_response("**/js/roles.js") as response:
             page.goto(empty_ranch.console_url)
         labels = page.evaluate("async url => (await import(url)).ROLE_LABELS", response.value.url)
-    if labels["viewer"] == labels["observer"]:
-        raise ViolationError(f"viewer and observer are both {labels['viewer']!r}")
+    assert labels["viewer"] != labels["observer"]
