@@ -11,7 +11,8 @@ from tests.support.api import EAST_PADDOCK, WEST_PADDOCK, create_sample_ranch, r
 from tests.support.paddock_files import make_geojson, make_kml, make_placemark
 
 
-@pytest.fixture(scope="session")
+# Other modules patch `time.monotonic`, which would suspend the timers of an event loop in another thread.
+@pytest.fixture(scope="module")
 def server(create_database):
     with run_api_in_thread(create_database()) as running_server:
         yield running_server

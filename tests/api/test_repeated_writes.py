@@ -10,7 +10,6 @@ from tests.support.api import (
     HERD_ID,
     WEST_PADDOCK,
     assert_problem,
-    run_api_in_thread,
 )
 from tests.support.paddock_files import make_geojson
 from tests.support.resources import FEATURES, RANCH, TOMORROW, WEBHOOK_URL, create_resources
@@ -108,13 +107,6 @@ WRITES = {
         )
     },
 }
-
-
-@pytest.fixture(scope="module")
-def server(create_database):
-    """Each test reads the whole database, so this one is not shared with other modules."""
-    with run_api_in_thread(create_database()) as running_server:
-        yield running_server
 
 
 def insert_values(template, values):

@@ -31,7 +31,8 @@ def page(request):
     return request.getfixturevalue(request.param)
 
 
-@pytest.fixture(scope="session")
+# Other modules patch `time.monotonic`, which would suspend the timers of an event loop in another thread.
+@pytest.fixture(scope="module")
 def backend(tmp_path_factory):
     with run_backend_in_thread(tmp_path_factory.mktemp("console")) as harness:
         yield harness

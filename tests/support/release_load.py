@@ -9,15 +9,15 @@ FAILOVER_TIMEOUT_S = 20  # This is the longest failover that the manual states.
 RANCH_COUNT = 12
 
 
-async def report_continuously(collar, webhook_url):
-    while True:
+async def report_continuously(collar, webhook_url, is_stopped):
+    while not is_stopped.is_set():
         await collar.send_uplink(webhook_url)
         await asyncio.sleep(0.1)
 
 
-async def assert_no_regression(collar):
+async def assert_no_regression(collar, is_stopped):
     confirmed_version = 0
-    while True:
+    while not is_stopped.is_set():
         status = await collar.get_status()
         assert confirmed_version <= status.confirmed_version <= collar.firmware.flash.active.version
         confirmed_version = status.confirmed_version
@@ -43,11 +43,14 @@ async def generate_load(harness, collar):
     collars = [collar, *[await harness.create_collar() for _ in range(RANCH_COUNT - 1)]]
     await asyncio.gather(*(each.confirm_new_edit() for each in collars))
     webhook_url = harness.cluster.webhook_url
+    is_stopped = asyncio.Event()
     async with asyncio.TaskGroup() as group:
-        tasks = [group.create_task(report_continuously(each, webhook_url)) for each in collars]
-        tasks += [group.create_task(assert_no_regression(each)) for each in collars]
-        yield collars
-        await harness.wait_until_healthy()
-        await asyncio.gather(*[wait_until_confirmed(each, await each.save_edit()) for each in collars])
-        for task in tasks:
-            task.cancel()
+        for each in collars:
+            group.create_task(report_continuously(each, webhook_url, is_stopped))
+            group.create_task(assert_no_regression(each, is_stopped))
+        try:
+            yield collars
+            await harness.wait_until_healthy()
+            await asyncio.gather(*[wait_until_confirmed(each, await each.save_edit()) for each in collars])
+        finally:
+            is_stopped.set()  # pyreqwest can lose a cancellation that races with a response.
