@@ -19,6 +19,7 @@ from cuesta.geometry.files.maps import items as map_items
 from cuesta.geometry.files.maps import worker as map_worker
 from cuesta.integrations.multicast_client import MulticastClient
 from cuesta.integrations.queue_client import QueueClient
+from cuesta.reconciler.settings import DeliverySettings
 from cuesta.server.api.app import create_app
 from cuesta.server.api.context import ApiContext
 from cuesta.server.http.app import NodeApp
@@ -47,6 +48,7 @@ _SETTINGS = NodeSettings(
     fleet_key=bytes(range(32)),
     signing_key=bytes(range(32, 64)),
     network_server_key="queue-key",
+    delivery=DeliverySettings(group_delivery=True),
 )
 
 

@@ -87,6 +87,13 @@ def test_no_group_is_formed_where_none_can_work(overrides, options):
     assert not any(herd.list_labels())
 
 
+def test_no_collar_gets_a_shared_key_by_default():
+    herd = Herd(group_delivery=DeliverySettings().group_delivery)
+    assert herd.deliver_edit().groups.assignment_count == 0
+    assert not herd.roster.groups
+    assert not any(herd.list_labels())
+
+
 def test_members_that_hear_no_frame_leave_and_get_the_fence_by_unicast(monkeypatch):
     herd = Herd()
     monkeypatch.setattr(herd.run.cell, "send_multicast_frame", lambda frame: True)

@@ -145,6 +145,7 @@ def _create_cluster(
     environment = {
         "CUESTA_NETWORK_SERVER": options.traffic.dialect.value,
         "CUESTA_MAX_DOWNLINKS_PER_MINUTE": str(options.traffic.max_downlinks_per_minute),
+        "CUESTA_GROUP_DELIVERY": str(options.traffic.group_fraction > 0),
         "CUESTA_RX1_DELAY_S": "0",  # This radio has no RX2 for a node to select by enqueuing late.
         **server_settings,
     }

@@ -28,7 +28,8 @@ class Finding:
 
 
 def describe_group_support(value: str) -> Finding:
-    return Finding("Group frames", "ok", value, "Only gateways with GPS time are used for them.")
+    advice = "They need CUESTA_GROUP_DELIVERY=true. Only gateways with GPS time are used for them."
+    return Finding("Group frames", "ok", value, advice)
 
 
 def describe_group_obstacle(cause: str, remedy: str, *, is_requested: bool = False) -> Finding:
