@@ -40,7 +40,7 @@ def test_a_proposal_gets_the_estimate_of_the_saved_edit_and_replaces_the_herds_p
 
 @pytest.mark.parametrize(
     ("lead_s", "silence_s", "is_at_risk"),
-    [(600, 0, True), (30_000, 0, False), (30_000, 7200, True), (200_000, 7200, False)],
+    [(600, 0, True), (30_000, 0, False), (30_000, 1900, True), (30_000, 7200, True), (200_000, 7200, False)],
 )
 def test_a_move_is_at_risk_if_time_is_short_or_a_collar_is_silent(lead_s, silence_s, is_at_risk):
     ranch = Ranch()

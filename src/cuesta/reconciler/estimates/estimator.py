@@ -3,6 +3,7 @@
 from collections.abc import Collection, Sequence, Sized
 from math import inf
 
+from cuesta.domain.status import SILENCE_S
 from cuesta.reconciler.estimates.model import CellSummary, Estimate, estimate_workloads
 from cuesta.reconciler.estimates.workload import Workload, summarize_deliveries
 from cuesta.reconciler.groups.coordinator import GroupCoordinator
@@ -77,7 +78,7 @@ class CompletionEstimator:
             remaining_s = (next(iter(deliveries.values())).assignment.activate_at or 0) - now
             if remaining_s > 0:
                 estimate = self.estimate_version(version, now)
-                is_stalled = not all(_is_responsive(delivery, now) for delivery in deliveries.values())
+                is_stalled = any(_is_stalled(delivery, now) for delivery in deliveries.values())
                 if max(estimate.last_s if estimate else 0, is_stalled * _UNRESPONSIVE_NOTICE_S) > remaining_s:
                     versions.append(version)
         return versions
@@ -173,6 +174,11 @@ class CompletionEstimator:
             collars_per_frame = part.collar_count / len(addresses)
             parts.append(part._replace(collars_per_frame=collars_per_frame, burst_delays_s=burst_delays_s))
         return parts
+
+
+def _is_stalled(delivery: Delivery, now: float) -> bool:
+    """Return whether the collar is flagged, or silent since before or after its assignment."""
+    return not _is_responsive(delivery, now) or 0 < delivery.collar.last_seen_at < now - SILENCE_S
 
 
 def _is_responsive(delivery: Delivery, now: float) -> bool:
