@@ -13,7 +13,7 @@ from tests.reproductions.support.violations import IS_CONTROL, ViolationError, m
 
 @mark_open_bug()
 def test_the_secrets_of_one_member_give_no_other_member_a_fence():
-    """P2: a collar enforces only a version that was assigned to it. Groups are off by default for this reason."""
+    """P2: a collar enforces only a version that was assigned to it. Groups are therefore off by default."""
     member = create_member()
     dev_eui, key = "00C0FFEE00000099", bytes(range(100, 116))
     stolen_collar = Collar(dev_eui, key, GROUP_CAPABILITIES)

@@ -6,6 +6,7 @@ The owner's choice of the latest uplink and the log of escapes both use these li
 from itertools import pairwise
 
 from cuesta.protocol.records import MAX_FRAME_GAP, Arrival, ContainmentReport
+from cuesta.protocol.report import Containment
 
 MAX_WEBHOOK_LATENCY_S = 5.0  # This includes the skew of synchronised clocks.
 MAX_WEBHOOK_DELAY_S = 3600.0  # A live uplink with an older timestamp shows a wrong clock, not a backlog.
@@ -19,6 +20,15 @@ MAX_PROVEN_FRAME_GAP = 4
 def is_ambiguous(report: ContainmentReport) -> bool:
     """Return whether `report` can be a replay as well as a live report after a counter reset."""
     return report.arrival not in (Arrival.HIGHEST, Arrival.OLD)
+
+
+def is_delayed_walk(report: ContainmentReport) -> bool:
+    """Return whether `report` is `NOT_ENTERED`, and so late that no saved contact may show its time."""
+    return (
+        report.containment is Containment.NOT_ENTERED
+        and not report.is_time_estimated
+        and MAX_WEBHOOK_LATENCY_S < report.arrived_at - report.reported_at < MAX_WEBHOOK_DELAY_S
+    )
 
 
 def is_in_sequence(earlier: ContainmentReport, later: ContainmentReport) -> bool:

@@ -9,7 +9,12 @@ from zlib import crc32
 
 from msgspec import structs
 
-from cuesta.domain.report_order import MAX_WEBHOOK_DELAY_S, MAX_WEBHOOK_LATENCY_S, MIN_RESTART_DURATION_S
+from cuesta.domain.report_order import (
+    MAX_WEBHOOK_DELAY_S,
+    MAX_WEBHOOK_LATENCY_S,
+    MIN_RESTART_DURATION_S,
+    is_delayed_walk,
+)
 from cuesta.lorawan.events import Uplink
 from cuesta.protocol.fence import Point, add_points, subtract_points
 from cuesta.protocol.records import MAX_FRAME_GAP, Arrival
@@ -62,7 +67,8 @@ def observe_latest_report(collar: CollarState, uplink: Uplink, report: Report, n
 
     if active and is_plausible:
         is_escaping = active.containment is Containment.ESCAPED or collar.record.is_escaped
-        if is_escaping or observation.unsaved_reports or now >= order.next_return_at:
+        is_late_walk = delay_s > MAX_WEBHOOK_LATENCY_S and active.containment is Containment.NOT_ENTERED
+        if is_escaping or is_late_walk or observation.unsaved_reports or now >= order.next_return_at:
             _log_report(collar, uplink, active, position, arrival, order.reported_at, now)
 
 
@@ -133,6 +139,8 @@ def _log_report(
         if report.version == observation.unenforced_version:
             return
         observation.unenforced_version = report.version
+        if is_delayed_walk(report):
+            observation.add_unsaved_report(report)
     else:
         is_latest = arrival in (Arrival.HIGHEST, Arrival.LATEST)
         if not (is_latest and order.next_return_at):  # Another node can have handled the report before it.

@@ -7,13 +7,19 @@ from operator import attrgetter
 from asyncpg import Record
 from msgspec import structs
 
+from cuesta.domain.report_order import MAX_WEBHOOK_LATENCY_S
 from cuesta.domain.status import SILENCE_S
 from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.records import Contact, ContainmentReport
 from cuesta.protocol.report import Containment, HandoverState
 from cuesta.storage.collars.animals import AWAITS_UNFENCED_CHECK, find_unfenced_events
 from cuesta.storage.collars.escapes import record_escapes
-from cuesta.storage.collars.incidents import HAS_UNFENCED_CHANGE, update_unfenced_periods
+from cuesta.storage.collars.incidents import (
+    HAS_UNFENCED_CHANGE,
+    record_delayed_unfenced_periods,
+    update_unfenced_periods,
+)
+from cuesta.storage.collars.wearers import select_own_reports
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 
@@ -24,7 +30,11 @@ _COPIED_COLUMNS = """
 """
 # A contact has capabilities of 0 if a report has shown protocol 1, and none if its node does not know them.
 _IS_PROTOCOL_1 = "stored.dev_eui IN (SELECT dev_eui FROM batch WHERE capabilities = 0)"
-_HAS_NEW_POSITION = "excluded.longitude NOTNULL AND (excluded.position_at <= stored.position_at) IS NOT TRUE"
+# A delayed webhook has the `position_at` of its arrival, and must not bring back an erased position.
+_HAS_NEW_POSITION = f"""excluded.longitude NOTNULL AND (
+    excluded.position_at <= stored.position_at OR stored.longitude IS NULL
+        AND nullif(excluded.reported_at, 0) < stored.position_at - {MAX_WEBHOOK_LATENCY_S}
+) IS NOT TRUE"""
 _HAS_LEFT_RANCH = """EXISTS (
     SELECT FROM departures d WHERE (d.ranch_id, d.dev_eui) = (batch.ranch_id, batch.dev_eui)
         AND d.ranch_id <> (SELECT ranch_id FROM collars WHERE dev_eui = d.dev_eui) OFFSET 0
@@ -168,9 +178,12 @@ async def write_contacts(
             row["dev_eui"] for row in rows if row["is_escaped"]
         }
         relevant_reports = {dev_eui: reports[dev_eui] for dev_eui in sorted(dev_euis) if reports[dev_eui]}
-        escaped_dev_euis, events = await record_escapes(connection, relevant_reports, ranch_ids)
+        own_reports, former_events = await select_own_reports(connection, relevant_reports)
+        escaped_dev_euis, events = await record_escapes(connection, own_reports, ranch_ids)
+        events += former_events
         if rows:
             await update_unfenced_periods(connection, list(ranch_ids))
+            await record_delayed_unfenced_periods(connection, own_reports)
             events += await find_unfenced_events(connection, list(ranch_ids))
         events += [_build_straggler_event(row) for row in rows if row["is_new_straggler"]]
         await append_events(connection, events)

@@ -1,9 +1,11 @@
 """The periods in which an animal was not known to be contained."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping, Sequence
 from typing import Literal, NamedTuple
 
+from cuesta.domain.report_order import is_delayed_walk
 from cuesta.domain.status import SILENCE_S
+from cuesta.protocol.records import ContainmentReport
 from cuesta.protocol.report import Containment
 from cuesta.storage.collars.collar_states import REPORTED_CONTAINMENT
 from cuesta.storage.collars.escapes import record_lost_returns
@@ -39,6 +41,26 @@ _UPDATE_UNFENCED_PERIODS = f"""
     SELECT dev_eui, 'unfenced', seen_at, reported_version, position FROM changed WHERE unfenced_since NOTNULL
 """
 
+# A period that is derived from the contacts starts when its first webhook arrives, or is missing entirely.
+_RECORD_DELAYED_PERIODS = """
+    WITH uncovered AS (
+        SELECT DISTINCT ON (dev_eui, version) * FROM json_populate_recordset(NULL::incidents, $1) r
+        WHERE NOT EXISTS (
+            SELECT FROM incidents WHERE dev_eui = r.dev_eui AND kind = 'unfenced'
+                AND r.started_at BETWEEN started_at AND ended_at
+        ) ORDER BY dev_eui, version, started_at
+    ), extended AS (
+        UPDATE incidents i SET (started_at, position) = (r.started_at, r.position) FROM uncovered r
+        WHERE i.incident_id = (
+            SELECT incident_id FROM incidents WHERE (dev_eui, version) = (r.dev_eui, r.version)
+                AND kind = 'unfenced' AND ended_at > r.started_at ORDER BY started_at LIMIT 1
+        ) RETURNING i.dev_eui, i.version
+    )
+    INSERT INTO incidents (dev_eui, kind, started_at, ended_at, version, position)
+    SELECT dev_eui, 'unfenced', started_at, greatest(started_at, seen_at), version, position
+    FROM uncovered JOIN contacts USING (dev_eui) WHERE (dev_eui, version) NOT IN (TABLE extended)
+"""
+
 
 class Incident(NamedTuple):
     dev_eui: str
@@ -55,6 +77,24 @@ class Incident(NamedTuple):
 async def update_unfenced_periods(connection: Connection, dev_euis: Collection[str]) -> None:
     """Make the unfenced periods of `dev_euis` agree with their contacts."""
     await connection.execute(_UPDATE_UNFENCED_PERIODS, dev_euis)
+
+
+async def record_delayed_unfenced_periods(
+    connection: Connection, reports: Mapping[str, Sequence[ContainmentReport]]
+) -> None:
+    """Make an unfenced period cover each delayed `NOT_ENTERED` report. The keys are DevEUIs."""
+    rows = [
+        {
+            "dev_eui": dev_eui,
+            "started_at": each.reported_at,
+            "version": each.version,
+            "position": each.position,
+        }
+        for dev_eui in reports
+        for each in filter(is_delayed_walk, reports[dev_eui])
+    ]
+    if rows:
+        await connection.execute(_RECORD_DELAYED_PERIODS, rows)
 
 
 async def record_lost_period(connection: Connection, started_at: float) -> None:

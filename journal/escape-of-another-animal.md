@@ -1,0 +1,16 @@
+# An escape was given to an animal that did not wear the collar
+
+**Found by** an independent tester, in three forms. A release made a retired collar in the barn raise `animal_outside`. A reused collar gave its new animal
+a signed escape from its former fence. And a delayed escape followed a transferred collar to the new ranch, with its position.
+
+**Cause.** The log belongs to a collar, and took every escaped report. Only the path for collars without an owner compared a report's time with the retirement.
+
+**Fix.** `storage/collars/wearers.py` decides in the writing transaction, from the collar's periods, so a node's stale record does not matter. A report from
+after a retirement is dropped. So is one of a fence from before the reuse, unless the new animal was reported inside it. One from before the former animal lost
+the collar becomes an uncertain incident and an event of that ranch. A delayed webhook no longer restores an erased position.
+
+Dropping every escape from a former fence was rejected: a collar that returns to its own herd holds the right paddock, and its animal can really leave it.
+
+**Cost.** One indexed statement for each batch with an escaped report. Behind a slow network server clock, a reused collar's position shows later by that error.
+
+**Tests.** `tests/storage/test_reports_and_wearers.py`.

@@ -1,0 +1,84 @@
+"""Decides whose escape a collar reports after it was retired, or given to another animal."""
+
+from collections.abc import Mapping, Sequence
+
+from asyncpg import Record
+
+from cuesta.protocol.fence import convert_to_degrees
+from cuesta.protocol.records import ContainmentReport
+from cuesta.protocol.report import Containment
+from cuesta.storage.connection.database import Connection
+from cuesta.storage.ranches.event_log import NewEvent
+
+# A reuse erases the contact's containment, so a stored one is that of the present animal.
+_SELECT_WEARERS = f"""
+    SELECT dev_eui, retired_at, reuse.*, EXISTS (
+        SELECT FROM contacts WHERE dev_eui = c.dev_eui AND containment >= {Containment.CONTAINED}
+    ) AS has_entered
+    FROM collars c LEFT JOIN LATERAL (
+        SELECT p.started_at, p.first_version, former.ranch_id AS former_ranch_id, former.ended_at
+        FROM periods p JOIN periods former ON (former.dev_eui, former.index) = (p.dev_eui, p.index - 1)
+        WHERE p.dev_eui = c.dev_eui AND former.end_reason IN ('retired', 'replaced', 'transferred')
+        ORDER BY p.index DESC LIMIT 1
+    ) AS reuse ON true
+    WHERE dev_eui = ANY ($1) AND (retired_at NOTNULL OR started_at NOTNULL)
+"""
+
+_INSERT_FORMER_ESCAPE = """
+    INSERT INTO incidents (dev_eui, kind, started_at, ended_at, version, position, is_uncertain)
+    SELECT $1::text, 'escaped', $2::float8, $3::float8, $4, $5, true WHERE NOT EXISTS (
+        SELECT FROM incidents WHERE dev_eui = $1 AND kind = 'escaped' AND ended_at >= $2
+            AND (started_at <= $2 OR ended_at = $3)
+    ) AND NOT EXISTS (SELECT FROM containment_reports WHERE dev_eui = $1 AND digest = $6)
+    RETURNING true
+"""
+
+
+async def select_own_reports(
+    connection: Connection, reports: Mapping[str, Sequence[ContainmentReport]]
+) -> tuple[dict[str, Sequence[ContainmentReport]], list[NewEvent]]:
+    """Return `reports` without the escapes that are not of a collar's present animal.
+
+    Store those of a former animal, and also return their events. The keys are DevEUIs.
+    """
+    own_reports, events = dict(reports), []
+    dev_euis = [dev_eui for dev_eui in reports if any(each.is_escaped for each in reports[dev_eui])]
+    for row in await connection.fetch(_SELECT_WEARERS, dev_euis) if dev_euis else ():
+        collar_reports = reports[row["dev_eui"]]
+        others = [
+            each for each in collar_reports if each.is_escaped and not _is_own(row, each, collar_reports)
+        ]
+        own_reports[row["dev_eui"]] = [each for each in collar_reports if each not in others]
+        for report in others:
+            if event := await _record_former_escape(connection, row, report):
+                events.append(event)
+    return own_reports, events
+
+
+def _is_own(row: Record, escaped: ContainmentReport, reports: Sequence[ContainmentReport]) -> bool:
+    if row["retired_at"] and escaped.reported_at > row["retired_at"]:
+        return False
+    if row["started_at"] is None:
+        return True
+    if escaped.version >= row["first_version"]:  # A slow clock must not hide an escape from its own fence.
+        return row["first_version"] > 0 or bool(escaped.reported_at >= row["started_at"])
+    # The collar has left its former fence by being carried away, unless the present animal was inside that.
+    has_entered = row["has_entered"] or any(
+        each.is_inside and each.reported_at >= row["started_at"] for each in reports
+    )
+    return bool(has_entered and escaped.reported_at >= row["started_at"])
+
+
+async def _record_former_escape(
+    connection: Connection, row: Record, report: ContainmentReport
+) -> NewEvent | None:
+    """The log belongs to the present animal, so the escape lasts until the former one lost the collar."""
+    if report.reported_at > (row["ended_at"] or 0):
+        return None
+    values = report.reported_at, row["ended_at"], report.version, report.position, report.digest
+    if not await connection.fetchval(_INSERT_FORMER_ESCAPE, row["dev_eui"], *values):
+        return None
+    details = {"position": convert_to_degrees(report.position)} if report.position else {}
+    return NewEvent(
+        row["former_ranch_id"], "animal_outside", report.reported_at, row["dev_eui"], None, details
+    )

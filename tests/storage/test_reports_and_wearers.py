@@ -1,0 +1,63 @@
+"""Delayed reports, and the reports of a collar that has left its animal."""
+
+import pytest
+
+from cuesta.storage.collars.registration import retire_collar
+from cuesta.storage.collars.transfers import transfer_collar
+from cuesta.storage.plans.submissions import Submission
+from cuesta.storage.ranches.transactions import lock_ranch
+from tests.storage.test_registration import CONSENT
+from tests.storage.test_retired_reports import list_escapes, start_collar
+from tests.support.fences import create_paddock
+from tests.support.storage import COW_1, RanchDriver
+
+
+async def test_a_retired_collar_that_its_owner_still_serves_raises_no_escape(ranch):
+    collar = await start_collar(ranch)
+    await ranch.run(retire_collar, COW_1)
+    await collar.send_reports("escaped")
+    assert await list_escapes(collar) == []
+
+
+@pytest.mark.parametrize("inside_count", [0, 1])
+async def test_a_new_animal_escapes_from_the_former_fence_only_if_it_was_inside(ranch, inside_count):
+    collar = await start_collar(ranch)
+    await ranch.run(retire_collar, COW_1)
+    await ranch.save("cows", create_paddock(5))
+    await ranch.register(cows=[COW_1])
+    await collar.start_node()
+    await collar.send_reports(count=inside_count)
+    await collar.send_reports("escaped", count=2)
+    assert len(await list_escapes(collar)) == inside_count
+
+
+async def test_an_escape_from_before_a_transfer_stays_in_the_former_ranch(database, ranch):
+    collar = await start_collar(ranch)
+    uplinks = [collar.build_uplink("escaped") for _ in range(2)]
+    new_ranch = await RanchDriver(database, "east").create(heifers=["00000000000000EE"])
+    ranch.now = new_ranch.now = transferred_at = ranch.now + 60
+    async with database.write() as connection:
+        ranches = [await lock_ranch(connection, each.id, ranch.now) for each in (ranch, new_ranch)]
+        await transfer_collar(*ranches, Submission("administrator"), COW_1, "heifers", CONSENT)
+    collar.reconciler.update_collar(await new_ranch.load_record(COW_1))
+    ranch.now += 10
+    for uplink in uplinks * 2:
+        await collar.deliver_uplink(uplink)
+
+    event = "animal_outside", COW_1, None
+    assert [(await each.list_events()).count(event) for each in (ranch, new_ranch)] == [1, 0]
+    status = await new_ranch.get_collar(COW_1)
+    assert (status.position, status.containment) == (None, None)
+    [escape] = await collar.list_incidents()
+    assert (escape.started_at, escape.ended_at) == (uplinks[0].received_at, transferred_at)
+
+
+@pytest.mark.parametrize("arrival_order", [(0, 1, 2), (2, 0, 1)])
+async def test_delayed_reports_of_a_walk_give_its_unfenced_period(ranch, arrival_order):
+    collar = await start_collar(ranch)
+    await collar.confirm_fence()
+    uplinks = [collar.build_uplink(name) for name in ("not_entered", "not_entered", "contained")]
+    for index in arrival_order * 2:
+        await collar.deliver_uplink(uplinks[index])
+    [period] = await collar.list_incidents()
+    assert period[1:4] == ("unfenced", uplinks[0].received_at, pytest.approx(ranch.now, abs=0.001))
