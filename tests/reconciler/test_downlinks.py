@@ -258,3 +258,17 @@ def test_superseded_item_is_not_deleted_while_its_acknowledgement_can_be_in_flig
     tracker.supersede_queue(collar.dev_eui)
     writes = [tracker.get_next_write(collar.dev_eui, ranch.now + delay_s) for delay_s in (1, 4.5, 9)]
     assert list(map(bool, writes)) == [True, False, True]
+
+
+@pytest.mark.parametrize("is_first_uplink", [False, True])
+def test_new_owner_lists_the_queue_after_an_uplink_that_the_former_owner_may_have_answered(is_first_uplink):
+    """The new owner loads the edit only after that uplink."""
+    ranch = Ranch()
+    collar = ranch.add_collar()
+    if not is_first_uplink:
+        ranch.request_payload(collar)
+    ranch.update_record(collar, last_seen_at=ranch.now - 300)
+    ranch.request_payload(collar, frame_gap=1 if is_first_uplink else 2)
+    ranch.update_record(collar, assignments=(Assignment(1, create_paddock(1), assigned_at=ranch.now),))
+    ranch.reconciler.handle_event(ranch.build_uplink(collar), ranch.now)
+    assert ranch.reconciler.downlinks.get_next_write(collar.dev_eui, ranch.now).request.payload is None

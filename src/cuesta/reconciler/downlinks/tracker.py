@@ -127,7 +127,7 @@ class DownlinkTracker:
 
     def inherit_queue(self, queue_key: str, address: str) -> None:
         """Record that an earlier owner may have left an item. `address` is empty if it is not known."""
-        self.queues.setdefault(queue_key, DownlinkQueue(address, may_hold_unknown_item=True))
+        self.queues.setdefault(queue_key, DownlinkQueue(address)).may_hold_unknown_item = True
 
     def estimate_arrival(self, dev_eui: str, since_timestamp: float) -> float | None:
         """Return the chance that the collar heard a downlink sent since then, or None if none was sent."""

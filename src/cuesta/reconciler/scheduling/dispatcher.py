@@ -26,6 +26,8 @@ from cuesta.reconciler.transfers.target_selection import select_target
 
 _MIN_WAITING_MOVE_LEAD_S = 3600.0
 
+_MAX_OWNER_OVERLAP_S = 60.0  # This includes a failover of the database.
+
 
 class Dispatcher:
     def __init__(self, settings: DeliverySettings, gateways: RanchGateways, tracker: DownlinkTracker) -> None:
@@ -46,6 +48,14 @@ class Dispatcher:
         """Record the new uplink that `collar` reflects, `frame_gap` frames after the previous one."""
         if self._first_uplink_at == inf:
             self._first_uplink_at = collar.uplink_at
+        # A former owner can have answered a missed uplink, or a copy of the first one, with an unloaded edit.
+        if (
+            collar.uplink_at < self._first_uplink_at + _MAX_OWNER_OVERLAP_S
+            and collar.record.last_seen_at
+            and (frame_gap != 1 or not collar.uplink_interval_s)
+            and not self._settings.profile.can_delete_items
+        ):
+            self._tracker.inherit_queue(uplink.dev_eui, address="")
         collar.uplink_interval_s = elapsed_s / (frame_gap or 1)
         _detect_late_webhook(collar)
         self.gateways.record_receptions(collar.receptions, frame_gap, collar.last_seen_at)
