@@ -8,9 +8,10 @@ import pytest
 
 from cuesta.server.api import attempts
 from cuesta.server.api.imports import collars
+from cuesta.storage.connection.database import TIMEOUT_S
 from cuesta.storage.connection.preemption import GRACE_PERIOD_S
 from cuesta.storage.maintenance import retention
-from cuesta.storage.plans import editing
+from cuesta.storage.plans import editing, reverting
 from cuesta.storage.ranches.transactions import write_ranch
 from tests.support.api import EAST_PADDOCK, HERD_ID, allocate_dev_euis, assert_problem
 
@@ -66,6 +67,37 @@ async def test_a_plan_that_cannot_restart_in_time_is_refused_and_can_be_repeated
     assert_problem(await task, 503, "preempted", "saved nothing")
     assert (await ranch.client.get_plan(HERD_ID)).moves == []
     assert len((await put_plan()).json["moves"]) == 1
+
+
+@pytest.mark.parametrize(
+    ("path", "function_name"), [("/release/undo", "undo_release"), (f"/herds/{HERD_ID}/undo", "undo_change")]
+)
+async def test_a_release_aborts_an_undo_which_then_leaves_it_alone(ranch, start_stalled, path, function_name):
+    await ranch.move_herd()
+    await ranch.client.release_ranch()
+    task = await start_stalled(reverting, function_name, ranch.send_request("POST", path))
+    await ranch.client.release_ranch()
+    assert_problem(await task, 409, "plan_changed", "nothing was undone")
+    assert (await ranch.client.get_herd(HERD_ID)).is_released
+
+
+async def test_the_undo_of_a_release_starts_again_after_an_urgent_edit(ranch, start_stalled):
+    await ranch.send_request("POST", "/herds", {"id": "cows"})
+    await ranch.client.release_ranch()
+    task = await start_stalled(reverting, "undo_release", ranch.send_request("POST", "/release/undo"))
+    assert (await ranch.send_request("POST", "/edits", URGENT_EDIT)).status == 201
+    assert (await task).json["herd_id"] == "cows"
+
+
+async def test_an_undo_may_take_as_long_as_the_plan_that_it_restores(ranch, monkeypatch):
+    async def undo_slowly(locked, *arguments):
+        await locked.connection.execute("SELECT pg_sleep($1)", TIMEOUT_S)
+        return await undo_change(locked, *arguments)
+
+    undo_change = reverting.undo_change
+    monkeypatch.setattr(reverting, "undo_change", undo_slowly)
+    await ranch.move_herd()
+    assert (await ranch.send_request("POST", f"/herds/{HERD_ID}/undo")).status == 201
 
 
 async def test_pruning_continues_after_a_release(ranch, start_stalled):

@@ -155,15 +155,18 @@ class Farmers:
         )
 
     async def _send_beside(self, step, request, other_step):
-        """An urgent `other_step` can end the session of `step` during its commit, so that it is repeated."""
+        """An urgent `other_step` can abort `step`. The farmer repeats it if the node cannot restart it."""
+        other = other_step.operation
+        is_urgent = isinstance(other, _URGENT_TYPES) or getattr(other, "urgent", False)
         try:
-            return await self.send_request(step, request)
+            reply = await self.send_request(step, request)
+            is_undo = isinstance(step.operation, operations.UndoRelease)
+            if not (is_urgent and is_undo and reply.refusal == "plan_changed"):
+                return reply
         except MismatchError as error:
-            other = other_step.operation
-            is_urgent = isinstance(other, _URGENT_TYPES) or getattr(other, "urgent", False)
             if not (is_urgent and error.subject == "status 503 outcome_unknown"):
                 raise
-        self.world.counts["preempted commits"] += 1
+        self.world.counts["preempted requests"] += 1
         return await self.send_request(step, request)
 
     async def _save_reviewed(self, step, request, review):

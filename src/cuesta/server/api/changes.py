@@ -1,7 +1,10 @@
 """Routes that list and revert changes, and the emergency release."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from typing import Annotated, Any
 
 from fastapi import Query
@@ -19,9 +22,12 @@ from cuesta.server.api.operations import Operation, PlanOperation
 from cuesta.server.api.paging import Limit
 from cuesta.server.api.route_class import create_router
 from cuesta.storage.connection.database import BULK_TIMEOUT_S
+from cuesta.storage.errors import ConflictError, PreemptedError
 from cuesta.storage.plans import change_records, editing, reverting
 from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.plans.release_status import fetch_release_status
+from cuesta.storage.plans.submissions import Outcome, Submission
+from cuesta.storage.ranches.transactions import LockedRanch
 
 router = create_router("changes")
 
@@ -38,7 +44,7 @@ async def undo_edit(
     key: IdempotencyKey = None,
 ) -> Reversal:
     """Revert the change that saved the edit."""
-    operation = operation.bind_key(key, ["undo", edit_id, scheduled_moves])
+    operation = _extend_timeout(operation).bind_key(key, ["undo", edit_id, scheduled_moves])
     return convert_reversal(
         await operation.run(reverting.undo_edit, edit_id, scheduled_moves, expected_version)
     )
@@ -84,26 +90,30 @@ async def list_changes(
 @router.post("/changes/{change_id}/undo", **_REVERSAL)
 async def undo_change(operation: Operation, change_id: ResourceId) -> Reversal:
     """Revert a change. Pending moves that it did not add are kept."""
-    return convert_reversal(await operation.run(reverting.undo_change, change_id))
+    return convert_reversal(await _extend_timeout(operation).run(reverting.undo_change, change_id))
 
 
 @router.post("/herds/{herd_id}/undo", **_REVERSAL)
 async def undo_herd_change(operation: Operation, herd_id: ResourceId) -> Reversal:
     """Revert, for this herd alone, its latest change that is not undone. Repeat it to go further back."""
-    return convert_reversal(await operation.run(reverting.undo_herd_change, herd_id))
+    find_target = partial(reverting.fetch_last_change_id, herd_id=herd_id)
+    return await _undo_latest_change(
+        operation, find_target, partial(reverting.undo_herd_change, herd_id=herd_id)
+    )
 
 
 @router.post("/release", status_code=201, responses={200: {"model": SavedEdit}})
 async def release_ranch(operation: Operation, request: ReleaseRequest | None = None) -> SavedEdit:
     """Remove every fence of the ranch urgently, and suspend every plan."""
-    outcome = await _prioritize_release(operation).run(editing.release_ranch)
+    outcome = await _extend_timeout(operation).set_priority("urgent").run(editing.release_ranch)
     return convert_saved_edit(outcome.edits[0], outcome.change)
 
 
 @router.post("/release/undo", **_REVERSAL)
 async def undo_release(operation: Operation) -> Reversal:
     """Resume the plans of the herds that are still released."""
-    return convert_reversal(await _prioritize_release(operation).run(reverting.undo_release))
+    operation = operation.set_priority("urgent_bulk")
+    return await _undo_latest_change(operation, reverting.fetch_release_id, reverting.undo_release)
 
 
 @router.get("/release")
@@ -120,8 +130,30 @@ async def get_release(context: Context, ranch_id: RanchId) -> Release:
     return Release(herd_ids=herd_ids, edit=convert_edit(status, view))
 
 
-def _prioritize_release(operation: PlanOperation) -> PlanOperation:
-    return replace(operation.set_urgency(True), timeout_s=BULK_TIMEOUT_S)
+def _extend_timeout(operation: PlanOperation) -> PlanOperation:
+    """The work of a release or an undo grows with the plans, however small its request is."""
+    return replace(operation, timeout_s=BULK_TIMEOUT_S)
+
+
+async def _undo_latest_change(
+    operation: PlanOperation,
+    find_target: Callable[[LockedRanch], Awaitable[str | None]],
+    save_undo: Callable[[LockedRanch, Submission], Awaitable[Outcome]],
+) -> Reversal:
+    """An undo that is preempted starts again, unless it would then revert the change that preempted it."""
+    change_ids = set()
+
+    async def save_unless_overtaken(ranch: LockedRanch, submission: Submission) -> Outcome:
+        change_ids.add(await find_target(ranch))
+        if len(change_ids) > 1:
+            raise ConflictError(
+                "an urgent change was saved during the undo; nothing was undone", "plan_changed"
+            )
+        return await save_undo(ranch, submission)
+
+    while True:
+        with suppress(PreemptedError):
+            return convert_reversal(await _extend_timeout(operation).run(save_unless_overtaken))
 
 
 def _convert_record(

@@ -16,6 +16,7 @@ from cuesta.server.api.attempts import KeyedAttempt
 from cuesta.server.api.context import ApiContext, Context
 from cuesta.server.api.problems import REFUSAL_ERRORS
 from cuesta.storage.connection.database import TIMEOUT_S
+from cuesta.storage.connection.preemption import Priority
 from cuesta.storage.plans.submissions import (
     Outcome,
     Submission,
@@ -52,7 +53,10 @@ class PlanOperation:
         )
 
     def set_urgency(self, is_urgent: bool) -> "PlanOperation":
-        return replace(self, submission=replace(self.submission, is_urgent=is_urgent))
+        return self.set_priority("urgent" if is_urgent else "preemptible")
+
+    def set_priority(self, priority: Priority) -> "PlanOperation":
+        return replace(self, submission=replace(self.submission, priority=priority))
 
     def begin(self) -> AbstractAsyncContextManager[LockedRanch]:
         now = self.context.clock.get_time(self.ranch_id)

@@ -19,9 +19,10 @@ import asyncpg
 from cuesta.storage.connection.discovery import PrimaryFinder
 from cuesta.storage.connection.preemption import (
     MARK_MAINTENANCE,
-    MARK_PREEMPTIBLE,
+    PREEMPTIBLE_PRIORITIES,
     SESSION_LOSS_ERRORS,
     Priority,
+    list_priority_settings,
     preempt_blockers,
 )
 from cuesta.storage.connection.primary import (
@@ -159,7 +160,7 @@ class Database:
         if lock_key and timeout_s:
             queue = self._write_queues.setdefault(f"{lock_key}/{priority}", WriteQueue())
             lock = queue.acquire(asyncio.get_running_loop().time(), timeout_s)
-        settings = [_REUSE_PLANS] * reuses_plans + [MARK_PREEMPTIBLE] * (priority == "preemptible")
+        settings = [_REUSE_PLANS] * reuses_plans + list_priority_settings(priority)
         if lock_timeout_s:
             settings.append(f"SET LOCAL lock_timeout = '{lock_timeout_s:.3f}s'")
         is_commit_sent = False
@@ -169,12 +170,10 @@ class Database:
                 _begin(primary, "READ COMMITTED", timeout_s, lock, settings) as connection,
             ):
                 try:
-                    async with (
-                        preempt_blockers(primary, connection) if priority == "urgent" else nullcontext()
-                    ):
+                    async with preempt_blockers(primary, connection, priority):
                         yield connection
                 except SESSION_LOSS_ERRORS as error:
-                    if priority != "preemptible":
+                    if priority not in PREEMPTIBLE_PRIORITIES:
                         raise
                     # This raises an error if the whole server has failed.
                     await primary.wait_for_replication()

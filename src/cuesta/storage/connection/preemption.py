@@ -12,7 +12,8 @@ import asyncpg
 
 from cuesta.storage.connection.primary import SERVER_ERRORS, Connection, Primary, open_connection
 
-Priority = Literal["urgent", "normal", "preemptible"]
+# "urgent_bulk" aborts preemptible transactions too, but can take long, so an urgent one aborts it.
+Priority = Literal["urgent", "urgent_bulk", "normal", "preemptible"]
 
 GRACE_PERIOD_S = 0.2  # An ordinary edit commits within this time, so it is not aborted.
 SESSION_LOSS_ERRORS = (
@@ -23,15 +24,16 @@ SESSION_LOSS_ERRORS = (
     asyncpg.InternalClientError,
 )
 
-_APPLICATION_NAME = "cuesta preemptible"
-MARK_PREEMPTIBLE = f"SET LOCAL application_name = '{_APPLICATION_NAME}'"
+PREEMPTIBLE_PRIORITIES = ("preemptible", "urgent_bulk")
+_ABORTED_PRIORITIES = {"urgent": PREEMPTIBLE_PRIORITIES, "urgent_bulk": ("preemptible",)}
 MARK_MAINTENANCE = "SET LOCAL application_name = 'cuesta maintenance'"  # Nothing aborts such a transaction.
 
 # A session counts as active from a Parse until its Sync, so the idle timeout misses it if its node fails.
-TERMINATE_ABANDONED_SESSIONS = f"""
+TERMINATE_ABANDONED_SESSIONS = """
     SELECT pg_terminate_backend(pid) FROM pg_catalog.pg_stat_activity
-    WHERE application_name IN ('cuesta', '{_APPLICATION_NAME}') AND usename = current_user
-        AND datname = current_database() AND state = 'active' AND wait_event = 'ClientRead'
+    WHERE application_name IN ('cuesta', 'cuesta preemptible', 'cuesta urgent_bulk')
+        AND usename = current_user AND datname = current_database()
+        AND state = 'active' AND wait_event = 'ClientRead'
         AND query_start < now() - current_setting('idle_in_transaction_session_timeout')::interval
 """
 
@@ -41,28 +43,38 @@ _TERMINATE_BLOCKERS = f"""
         SELECT $1::integer UNION SELECT unnest(pg_blocking_pids(pid)) FROM blockers
     )
     SELECT pg_terminate_backend(pid) FROM blockers JOIN pg_stat_activity USING (pid)
-    WHERE application_name = '{_APPLICATION_NAME}' AND usename = current_user
+    WHERE application_name = ANY ($2) AND usename = current_user
         AND xact_start < now() - interval '{GRACE_PERIOD_S} s' AND wait_event IS DISTINCT FROM 'SyncRep'
 """
 
 
+def list_priority_settings(priority: Priority) -> list[str]:
+    """Return the statements that let other transactions abort one of `priority`."""
+    return [f"SET LOCAL application_name = 'cuesta {priority}'"] * (priority in PREEMPTIBLE_PRIORITIES)
+
+
 @asynccontextmanager
-async def preempt_blockers(primary: Primary, connection: Connection) -> AsyncIterator[None]:
-    """Abort the preemptible transactions that block `connection`, directly or not, during the block."""
-    task = asyncio.create_task(_terminate_periodically(primary.url, connection.get_server_pid()))
+async def preempt_blockers(
+    primary: Primary, connection: Connection, priority: Priority
+) -> AsyncIterator[None]:
+    """Abort the transactions that yield to `priority` and block `connection`, directly or not."""
+    if not (names := [f"cuesta {each}" for each in _ABORTED_PRIORITIES.get(priority, ())]):
+        yield
+        return
+    task = asyncio.create_task(_terminate_periodically(primary.url, connection.get_server_pid(), names))
     try:
         yield
     finally:
         task.cancel()
 
 
-async def _terminate_periodically(url: str, blocked_pid: int) -> None:
+async def _terminate_periodically(url: str, blocked_pid: int, application_names: list[str]) -> None:
     await asyncio.sleep(GRACE_PERIOD_S)
     with suppress(*SERVER_ERRORS):  # The urgent transaction reports an outage.
         connection = await open_connection(url)  # Blocked transactions can occupy the whole pool.
         try:
             while True:
-                await connection.execute(_TERMINATE_BLOCKERS, blocked_pid)
+                await connection.execute(_TERMINATE_BLOCKERS, blocked_pid, application_names)
                 await asyncio.sleep(GRACE_PERIOD_S / 2)
         finally:
             connection.terminate()

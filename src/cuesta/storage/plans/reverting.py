@@ -122,6 +122,16 @@ async def undo_release(ranch: LockedRanch, submission: Submission) -> Outcome:
     )
 
 
+async def fetch_release_id(ranch: LockedRanch) -> str | None:
+    return reverting.find_release_id(await load_plans(ranch, with_collars=False))
+
+
+async def fetch_last_change_id(ranch: LockedRanch, herd_id: str) -> str | None:
+    query = "SELECT last_change_id FROM herds WHERE ranch_id = $1 AND herd_id = $2"
+    change_id: str | None = await ranch.connection.fetchval(query, ranch.ranch_id, herd_id)
+    return change_id
+
+
 async def _load_edit(
     ranch: LockedRanch, edit_id: str, expected_version: int | None
 ) -> tuple[Edit, PlanState]:

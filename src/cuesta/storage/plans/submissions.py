@@ -24,7 +24,7 @@ class Submission:
     is_dry_run: bool = False
     expected_digest: str | None = None  # This is the expected digest of the change set.
     attempt: Attempt | None = None
-    is_urgent: bool = False
+    priority: Priority = "preemptible"
 
 
 @dataclass(frozen=True, slots=True)
@@ -37,9 +37,10 @@ class Outcome:
 async def begin_submission(
     database: Database, ranch_id: str, now: float, submission: Submission, timeout_s: float = TIMEOUT_S
 ) -> AsyncIterator[LockedRanch]:
-    priority: Priority = "urgent" if submission.is_urgent else "preemptible"
     async with (
-        database.write(timeout_s, ranch_id, lock_timeout_s=timeout_s, priority=priority) as connection,
+        database.write(
+            timeout_s, ranch_id, lock_timeout_s=timeout_s, priority=submission.priority
+        ) as connection,
         roll_back_if(connection, submission.is_dry_run),
     ):
         yield await lock_ranch(connection, ranch_id, now)
