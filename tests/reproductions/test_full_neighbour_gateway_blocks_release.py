@@ -3,14 +3,16 @@ hears the collars.
 
 Steps: 3 collars at SF12 are heard by their ranch's idle gateway (SNR -2 dB) and by a neighbour's (SNR -19
 dB), which ChirpStack never selects for them. The neighbour saves a fence for 13 collars, which uses that
-gateway's allowance. The first ranch starts an emergency release, and its collars report twice. There is
-no fault.
+gateway's allowance. The first ranch starts an emergency release, and its collars report twice. With
+`is_restarted`, the cluster restarts before the release.
 Expected: the idle gateway sends the release, as with 0.3.0.
 Bug: no downlink, until the neighbour's gateway has airtime again, which takes an hour.
 CONTROL=1: the neighbour's gateway does not hear the collars.
 """
 
 import time
+
+import pytest
 
 from tests.reproductions.support.chirpstack_mock import ChirpStackMock
 from tests.reproductions.support.chirpstack_site import Site
@@ -19,7 +21,7 @@ from tests.reproductions.support.shapes import build_paddock, build_polygon
 from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
-def find_violations(cluster, is_control=IS_CONTROL):
+def find_violations(cluster, is_restarted, is_control=IS_CONTROL):
     site, neighbour = Site(cluster, 3), Site(cluster, 13)
     for device in site.devices:
         device.receptions = [(site.gateway_id, -2.0)] + (
@@ -33,6 +35,9 @@ def find_violations(cluster, is_control=IS_CONTROL):
         "the first fence did not arrive"
     )
     neighbour.send_round(spacing_s=3.3)
+    if is_restarted:
+        cluster.stop_cluster()
+        cluster.start_cluster()
     site.ranch.call_api("POST", "/release", {})
     time.sleep(8)
     for _ in range(2):
@@ -48,6 +53,7 @@ def find_violations(cluster, is_control=IS_CONTROL):
     return [summary] if fenced_count else []
 
 
-def test_full_neighbour_gateway_blocks_release():
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_full_neighbour_gateway_blocks_release(is_restarted):
     with start_cluster(mock_class=ChirpStackMock) as cluster:
-        assert_no_violations(find_violations(cluster))
+        assert_no_violations(find_violations(cluster, is_restarted))
