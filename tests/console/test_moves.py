@@ -177,6 +177,7 @@ def test_emergency_release_shows_its_progress_and_can_be_undone(ranch, page):
     check_screen(page, "release")
     click_button(page, "Release all animals")
     expect(page.locator(".gate")).to_contain_text("0 of 4")
+    expect(page.get_by_role("button", name="Release all animals")).to_be_visible()
     ranch.deliver_fences("Bella", "Canción", "Toro")
     expect(page.locator(".gate")).to_contain_text("3 of 4")
     expect(page.get_by_role("link", name="ES 0810 0017")).to_be_visible()

@@ -36,6 +36,7 @@ export function createReleaseView(context) {
     await refreshData();
   }
 
+  // The form stays after a release, because a retired collar or a restore can leave fences that no herd shows.
   const form = createForm(
     { submitLabel: translate("Release all animals"), variant: "danger", onSubmit: releaseRanch },
     explanation,
@@ -49,7 +50,6 @@ export function createReleaseView(context) {
       animals: formatAnimalCount(collars.length),
       herds: formatNames(herds.map(({ id }) => id)),
     };
-    form.hidden = herds.every((herd) => herd.is_released && !herd.penned_count && !herd.scheduled_count);
     progress.hidden = !releasedHerds.length;
     patchChildren(progress, !progress.hidden && createProgress(context, releasedHerds));
     patchChildren(
