@@ -49,6 +49,10 @@ async def test_plan_keeps_the_suspended_moves_that_it_lists(farmer):
     await farmer.move("C", day=2)
     await farmer.post("/release")
     plan = await farmer.get(PLAN_PATH)
+    without_offset = {"activate_at": "0001-01-01T00:00:00", "paddock_name": "B"}
+    await farmer.send(
+        "PUT", PLAN_PATH, plan | {"suspended_moves": [without_offset]}, refusal="invalid_request"
+    )
     await farmer.send("PUT", PLAN_PATH, plan | {"suspended_moves": plan["suspended_moves"][1:]})
     await farmer.send("PUT", PLAN_PATH, plan, refusal="stale_version")
     await farmer.post("/release/undo")

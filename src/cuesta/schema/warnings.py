@@ -1,9 +1,8 @@
 """Warnings: the risks that an operation brings, or that a herd has."""
 
-from datetime import datetime
 from typing import Any, Literal, get_args
 
-from pydantic import Field
+from pydantic import AwareDatetime, Field
 
 from cuesta.schema.base import ResponseModel
 
@@ -12,7 +11,7 @@ SEVERITIES = get_args(Severity)  # The worst severity is first.
 
 
 class MoveReference(ResponseModel):
-    activate_at: datetime | None = Field(description="Null for the fence that is due.")
+    activate_at: AwareDatetime | None = Field(description="Null for the fence that is due.")
     paddock_name: str | None
 
 
