@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import json
 import re
+import shutil
 import ssl
 import stat
 import subprocess
@@ -16,6 +17,7 @@ from cuesta.cli.common.errors import CommandError
 from cuesta.cli.operations.deploy import render_configuration
 from cuesta.cluster.network.ports import PortAllocator
 from cuesta.deploy.credentials import TlsIdentity
+from cuesta.deploy.encryption import derive_recovery_key
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import read_environment, read_state, write_service_files
 from cuesta.deploy.hosts.checks import list_load_balancer_problems, list_untested_packages
@@ -253,3 +255,25 @@ def test_invalid_options_write_nothing(tmp_path, hosts, https_port, expected_mes
     with pytest.raises(ClusterError, match=expected_message):
         write_deployment(hosts, tmp_path, https_port)
     assert not read_files(tmp_path)
+
+
+def test_fleet_key_of_the_settings_encrypts_the_archive(tmp_path):
+    (tmp_path / "archive.env").write_text("CUESTA_ARCHIVE_URL=s3://bucket/path")
+    write_deployment(HOSTS, tmp_path, 443)
+    directory = tmp_path / HOSTS[0]
+    archive_path = directory / "etc/cuesta/database/archive.json"
+    former_key = json.loads(archive_path.read_text())["recovery_key"]
+    installed = shutil.copytree(directory, tmp_path / "installed")
+    for parent in (tmp_path, installed / "etc/cuesta/backend"):
+        (parent / "settings.env").write_text(f"CUESTA_FLEET_KEY={bytes(32).hex()}")
+    for name in ("public.crt", "public.key"):
+        (tmp_path / name).touch()
+    write_deployment(HOSTS, tmp_path, 443)
+    archive = json.loads(archive_path.read_text())
+    assert archive["recovery_key"] == str(derive_recovery_key(bytes(32)))
+    assert archive["former_recovery_keys"] == [former_key]
+    assert read_environment(directory / "etc/cuesta/backend/generated.env")["CUESTA_FLEET_KEY"] == "00" * 32
+    with pytest.raises(
+        ClusterError, match="not an address of this host"
+    ):  # This check follows that of the key.
+        validate_host_directory(directory, root=installed)

@@ -7,7 +7,8 @@ Cloud, but without encryption, so only an object whose name ends with ENCRYPTED_
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from datetime import datetime
+from datetime import UTC, datetime, timedelta
+from email.utils import parsedate_to_datetime
 from io import BufferedIOBase
 from pathlib import Path
 from shutil import copyfileobj
@@ -44,6 +45,8 @@ class Archive(msgspec.Struct, frozen=True):
     """Of the role `cuesta` in the archived database."""
     replication_password: str
     recovery_key: str
+    former_recovery_keys: list[str] = []
+    """Release 0.3.0 ignored a fleet key in settings.env, and encrypted with that of secrets.json."""
 
     @property
     def bucket_name(self) -> str:
@@ -76,6 +79,13 @@ class Bucket:
                 for item in page.get("Contents", [])
             }
 
+    def measure_clock_skew(self) -> timedelta:
+        """Return how far the bucket's clock is ahead of this host's."""
+        with self._translate_errors("list", ""):
+            response = self._client.list_objects_v2(Bucket=self._name, Prefix=self._prefix, MaxKeys=1)
+        date = response["ResponseMetadata"]["HTTPHeaders"].get("date")
+        return parsedate_to_datetime(date).replace(tzinfo=UTC) - datetime.now(UTC) if date else timedelta()
+
     def read_metadata(self, name: str) -> bytes:
         with self._translate_errors("read", name):
             return bytes(self._client.get_object(Bucket=self._name, Key=self._prefix + name)["Body"].read())
@@ -105,9 +115,11 @@ class Bucket:
         ):
             body = self._client.get_object(Bucket=self._name, Key=self._prefix + name)["Body"]
             if name.endswith(ENCRYPTED_SUFFIX):
-                identity = Identity.from_str(self.archive.recovery_key)
+                keys = [self.archive.recovery_key, *self.archive.former_recovery_keys]
                 with check_writes(decompressor) as plaintext:
-                    pyrage.decrypt_io(cast(BufferedIOBase, body), plaintext, [identity])
+                    pyrage.decrypt_io(
+                        cast(BufferedIOBase, body), plaintext, list(map(Identity.from_str, keys))
+                    )
             else:
                 copyfileobj(body, decompressor)
 

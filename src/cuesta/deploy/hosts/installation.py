@@ -110,10 +110,11 @@ def validate_host_directory(directory: Path, root: Path) -> HostManifest:
     if manifest.version != version("cuesta"):
         raise ClusterError(f"{directory} was rendered by cuesta {manifest.version}, not {version('cuesta')}")
     rendered, installed = (
-        read_environment(rebase_path(base, layout.BACKEND_ENVIRONMENT_PATHS[0])) for base in (directory, root)
+        [read_environment(rebase_path(base, path)) for path in layout.BACKEND_ENVIRONMENT_PATHS]
+        for base in (directory, root)
     )
     for name in ("CUESTA_HOST", "CUESTA_FLEET_KEY"):
-        if installed and rendered.get(name) != installed[name]:
+        if installed[0] and rendered[0].get(name) not in [each[name] for each in installed if name in each]:
             raise ClusterError(f"{directory} belongs to another host or deployment: its {name} differs")
     for name in ("public.crt", "public.key") if manifest.address in manifest.hosts else ():
         if not any(rebase_path(base, CONFIG_ROOT / "nginx" / name).exists() for base in (directory, root)):

@@ -56,15 +56,27 @@ def write_deployment(hosts: Sequence[str], output_directory: Path, https_port: i
         )
     write_state(output_directory / HOSTS_FILE, all_hosts)
     secrets, identity = load_credentials(output_directory, initial_hosts)
+    settings = read_environment(output_directory / SETTINGS_FILE)
+    former_recovery_keys = []
+    if (fleet_key := settings.get("CUESTA_FLEET_KEY", secrets.fleet_key)) != secrets.fleet_key:
+        former_recovery_keys.append(secrets.recovery_key)
+        secrets = msgspec.structs.replace(secrets, fleet_key=fleet_key)
     write_private_file(output_directory / RECOVERY_KEY_FILE, f"{secrets.recovery_key}\n")
     node_identity = load_state(
         output_directory / "node-tls.json", TlsIdentity, lambda: TlsIdentity.generate(initial_hosts)
     )
     # Prometheus needs this file.
     (output_directory / NODE_AUTHORITY_PATH.name).write_text(node_identity.authority)
-    settings = read_environment(output_directory / SETTINGS_FILE)
     deployment = Deployment(
-        initial_hosts, added_hosts, secrets, identity, node_identity, https_port, archive_url, settings
+        initial_hosts,
+        added_hosts,
+        secrets,
+        identity,
+        node_identity,
+        https_port,
+        archive_url,
+        settings,
+        former_recovery_keys,
     )
     units_by_host: list[tuple[str | None, list[Unit]]] = [
         *((host, deployment.build_host_units(index)) for index, host in enumerate(initial_hosts)),

@@ -71,6 +71,7 @@ class Deployment:
     archive_url: str | None
     settings: Mapping[str, str]
     """The operator's variables for the nodes."""
+    former_recovery_keys: list[str]
 
     def build_host_units(self, index: int) -> list[Unit]:
         return [
@@ -167,6 +168,7 @@ class Deployment:
                 database_password=self.secrets.database_password,
                 replication_password=self.secrets.replication_password,
                 recovery_key=self.secrets.recovery_key,
+                former_recovery_keys=self.former_recovery_keys,
             )
         patroni_files = render_patroni_files(
             name=f"database-{index}",
