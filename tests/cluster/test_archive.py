@@ -8,6 +8,7 @@ import uuid
 from datetime import UTC, datetime, timedelta
 from io import BytesIO
 from pathlib import Path
+from unittest.mock import Mock
 
 import boto3
 import msgspec
@@ -21,7 +22,8 @@ from cuesta.deploy.archive.base_backups import RETENTION, BaseBackup, delete_exp
 from cuesta.deploy.archive.bootstrap import RecoveryTarget, create_data_directory
 from cuesta.deploy.archive.bucket import Archive, Bucket
 from cuesta.deploy.archive.exposure import check_archive_privacy
-from cuesta.deploy.archive.timelines import is_archive_continuous
+from cuesta.deploy.archive.target_times import Commit, select_target_lsn
+from cuesta.deploy.archive.timelines import find_current_timeline, is_archive_continuous
 from cuesta.deploy.archive.wal import (
     MAX_PENDING_SEGMENT_COUNT,
     build_restore_command,
@@ -209,6 +211,57 @@ def test_restore_names_the_file_that_it_needs_to_reach_the_latest_timeline(bucke
             verify_target(bucket.archive, RecoveryTarget())
         bucket.upload_stream(stem, BytesIO(b"1\t0/2000028\tno recovery target specified\n"))
     verify_target(bucket.archive, RecoveryTarget())
+
+
+def test_restore_needs_a_timeline_if_two_databases_were_uploading(bucket, monkeypatch):
+    now = datetime.now(UTC)
+    uploads = [(now + timedelta(seconds=15 * index), each) for index, each in enumerate([1, 500, 2, 500])]
+    monkeypatch.setattr("cuesta.deploy.archive.timelines.list_uploads", lambda _: uploads)
+    with pytest.raises(ClusterError, match="timelines 2 and 500"):
+        find_current_timeline(bucket)
+    uploads.append((now + timedelta(hours=1), 1))  # A standby uploads a segment of its former timeline.
+    assert find_current_timeline(bucket) == 2
+
+
+def test_clock_that_is_ahead_expires_no_backup(bucket, monkeypatch):
+    now = datetime.now(UTC)
+    for number in (1, 2):
+        add_base_backup(bucket, BaseBackup(str(number), format_segment(number), now))
+    monkeypatch.setattr(
+        "cuesta.deploy.archive.base_backups.datetime", Mock(now=lambda _: now + 2 * RETENTION)
+    )
+    delete_expired_backups(bucket)
+    assert len(bucket.list_objects("base/")) == 4
+
+
+def test_object_under_a_former_recovery_key_stays_readable(bucket):
+    bucket.upload_stream("name", BytesIO(b"records"))
+    archive = msgspec.structs.replace(
+        bucket.archive,
+        recovery_key=Secrets.generate().recovery_key,
+        former_recovery_keys=[bucket.archive.recovery_key],
+    )
+    Bucket(archive).download_stream("name.zst.age", output := BytesIO())
+    assert output.getvalue() == b"records"
+
+
+@pytest.mark.parametrize(
+    ("commit_and_upload_times_s", "expected_index"),
+    [
+        ([(-5, 20), (5, 20), (-3600, 20)], 1),
+        ([(3600, -10), (5, 20)], 1),
+        ([(3600, 20), (-5, 20), (5, 20)], 2),
+        ([(-5, 20), (3600, 20), (5, 20)], 1),
+    ],
+    ids=["later behind", "ahead in an earlier segment", "corrected before the target", "ahead at the target"],
+)
+def test_wrong_timestamps_do_not_move_the_target(commit_and_upload_times_s, expected_index):
+    time = datetime.now(UTC)
+    commits = [
+        Commit(f"0/{index}", *(time + timedelta(seconds=each) for each in times_s))
+        for index, times_s in enumerate(commit_and_upload_times_s)
+    ]
+    assert select_target_lsn(commits, time) == f"0/{expected_index}"
 
 
 async def test_segments_are_not_padded_while_uploads_fail(postgres):

@@ -22,6 +22,7 @@ import zstandard
 
 from cuesta.cli.operations.deploy_services import _back_up_if_due
 from cuesta.cluster.tasks import wait_until
+from cuesta.deploy.archive import wal
 from cuesta.deploy.archive.base_backups import list_base_backups, upload_base_backup
 from cuesta.deploy.archive.bootstrap import TARGET_FILE, RecoveryTarget
 from cuesta.deploy.archive.bucket import Bucket, read_archive
@@ -82,7 +83,7 @@ class Host:
         self.url = f"postgresql://cuesta@127.0.0.1:{self.port}/cuesta"
 
     async def bootstrap_database(self, target=None):
-        for name in ("initdb", "postgres", "pg_basebackup"):
+        for name in ("initdb", "postgres", "pg_basebackup", "pg_waldump"):
             replace_link(self.directory / "bin" / name, await find_program(name))
         replace_link(self.directory / "bin/cuesta", Path(sys.executable).with_name("cuesta"))
         write_state(self.directory / "archive.json", self.archive)
@@ -233,7 +234,7 @@ async def test_archive_that_spans_the_upgrade_restores_to_any_time(deployment_di
 async def run_archived_host(deployment_directory, directory):
     host = Host(deployment_directory, directory / "lost")
     await host.bootstrap_database()
-    async with host.run_server() as database:
+    async with host.run_server(archive_timeout="1h") as database:  # Only the test switches segments.
         await host.create_database()
         await migrate(database)
         await upload_base_backup(host.bucket, host.superuser_url)
@@ -332,6 +333,7 @@ async def test_restore_skips_a_base_backup_that_was_running_at_the_target_of_an_
         await add_ranch(database, "undone")
         may_upload.set()
         await backup
+        await add_ranch(database, "undone-too")
     host = Host(deployment_directory, directory / "restored")
     await host.bootstrap_database(target)
     async with host.run_server() as database:
@@ -365,3 +367,35 @@ async def test_archive_of_release_0_3_restores(deployment_directory, directory):
         await host.archive_current_segment()
     assert not host.bucket.list_objects("owner/")
     assert await Host(deployment_directory, directory / "new").restore_ranch_ids() == {"archived"}
+
+
+async def test_rehearsal_leaves_the_archive_to_the_database_that_keeps_running(
+    deployment_directory, directory
+):
+    async with run_archived_host(deployment_directory, directory) as (host, database):
+        await host.archive_current_segment()
+        copy = Host(deployment_directory, directory / "copy")
+        await copy.bootstrap_database()
+        async with copy.run_server() as copied_database:
+            await add_ranch(copied_database, "rehearsed")
+            await copy.archive_current_segment()
+        await asyncio.sleep(1)  # The bucket's times are whole seconds.
+        await add_ranch(database, "later")
+    host = Host(deployment_directory, directory / "new")
+    assert await host.restore_ranch_ids() == {"archived", "later"}
+    assert await host.restore_ranch_ids(RecoveryTarget(timeline=500)) == {"archived", "rehearsed"}
+
+
+async def test_segment_is_uploaded_although_the_timer_of_postgresql_is_late(
+    deployment_directory, directory, monkeypatch
+):
+    monkeypatch.setattr(wal, "SEGMENT_CHECK_INTERVAL_S", 0.1)
+    async with run_archived_host(deployment_directory, directory) as (host, database):
+        monkeypatch.setattr(wal, "SEGMENT_INTERVAL_S", 2)
+        async with connect_database(host.superuser_url) as connection:
+            segment = await connection.fetchval("SELECT pg_walfile_name(pg_current_wal_lsn())")
+        async with asyncio.TaskGroup() as tasks:
+            switching = tasks.create_task(wal.switch_segments_forever(host.superuser_url))
+            await host.wait_for_condition(f"SELECT last_archived_wal >= '{segment}' FROM pg_stat_archiver")
+            switching.cancel()
+        await add_ranch(database, "later")

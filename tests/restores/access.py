@@ -4,7 +4,7 @@ import contextlib
 import uuid
 from datetime import UTC, datetime
 
-from cuesta.storage.errors import NotFoundError
+from cuesta.storage.errors import InvalidInputError, NotFoundError
 from cuesta.storage.maintenance.backup import finish_archive_restore, restore_backup, write_backup
 from cuesta.storage.maintenance.restored_airtime import backdate_airtime_loss
 from cuesta.storage.maintenance.restored_destinations import list_suspended_destinations
@@ -46,7 +46,8 @@ class Installation:
                 await self.set_role(choose(tokens), choose(["owner", "viewer"]))
             case "put":
                 settings = choose([{}, {"person_id": None}, {"person_id": choose(tokens).person_id}])
-                await self.put_destination(name, **settings)
+                with contextlib.suppress(InvalidInputError):  # Its person can have lost access.
+                    await self.put_destination(name, **settings)
             case "remove":
                 await self.remove_destination(name)
             case "back up":

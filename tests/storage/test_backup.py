@@ -6,6 +6,7 @@ import resource
 import stat
 import zipfile
 from contextlib import suppress
+from datetime import UTC, datetime
 from unittest.mock import Mock
 
 import pyrage
@@ -31,6 +32,7 @@ from cuesta.storage.errors import (
 )
 from cuesta.storage.maintenance import restored_counters
 from cuesta.storage.maintenance.backup import finish_archive_restore, restore_backup, write_backup
+from cuesta.storage.maintenance.backup_ages import BASE_BACKUP_INTERVAL_S, fetch_backup_ages
 from cuesta.storage.maintenance.backup_files import create_backup_file
 from cuesta.storage.maintenance.keys import register_keys
 from tests.support.storage import (
@@ -308,3 +310,16 @@ async def test_directory_is_synced_after_the_backup_appears(database, tmp_path, 
     )
     await write_backup(database, path, FLEET_KEY)
     assert synced == [(path.stat().st_ino, False), (tmp_path.stat().st_ino, True)]
+
+
+async def test_base_backup_is_due_after_a_clock_that_was_ahead_has_recorded_one(database):
+    async with database.write() as connection:
+        await connection.execute("UPDATE installation SET backed_up_at = now() + '1 year'")
+    assert (await fetch_backup_ages(database)).base_backup_s > BASE_BACKUP_INTERVAL_S
+
+
+async def test_archive_that_ends_with_times_of_a_wrong_clock_restores(database):
+    async with database.write() as connection:
+        await connection.execute("UPDATE installation SET created_at = now() + '1 day'")
+    await finish_archive_restore(database, archived_at=datetime.fromtimestamp(START, UTC))
+    assert await database.fetch("SELECT lost_since FROM restores") == [(START,)]

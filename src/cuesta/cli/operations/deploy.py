@@ -136,7 +136,7 @@ def restore_from_archive(
             help="Such as 2027-01-08T06:30+01:00. Default: the end of the archive.",
         ),
     ] = None,
-    timeline: Annotated[int | None, typer.Option(min=1, help="Default: the latest.")] = None,
+    timeline: Annotated[int | None, typer.Option(min=1, help="Default: the last in use.")] = None,
     allow_gap: Annotated[
         bool, typer.Option("--allow-gap", help="Stop at a missing WAL file, and lose all later edits.")
     ] = False,

@@ -8,9 +8,12 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from cuesta.deploy.archive.bucket import read_archive
+from cuesta.deploy.archive.bucket import Archive, Bucket, read_archive
 from cuesta.deploy.archive.exposure import check_archive_privacy
+from cuesta.deploy.archive.timelines import find_current_timeline
+from cuesta.deploy.archive.wal import fetch_timeline
 from cuesta.deploy.credentials import TlsIdentity
+from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import read_environment, read_state
 from cuesta.deploy.hosts import checks, layout
 from cuesta.deploy.hosts.installation import run_program
@@ -42,6 +45,9 @@ async def run_checks() -> dict[str, list[str]]:
             _check_database(settings),
             check_network_server(settings),
         )
+    if archive := read_archive(layout.ARCHIVE_PATH):
+        os.environ.update(read_environment(layout.ARCHIVE_ENVIRONMENT_PATH))
+        database["backups"] += await _check_timeline(archive, config)
     if run_program("timedatectl", "show", "--property=NTPSynchronized", "--value") != "yes":
         clocks.append("this host's clock is not synchronized; run an NTP client")
     return {
@@ -51,7 +57,7 @@ async def run_checks() -> dict[str, list[str]]:
         "nodes": nodes,
         "load balancers": await checks.list_load_balancer_problems(hosts, manifest.https_port),
         **database,
-        "archive privacy": _check_archive(),
+        "archive privacy": check_archive_privacy(archive) if archive else [],
         "certificates": checks.list_expiring_certificates(layout.CONFIG_ROOT.glob("*/*.crt")),
         "network server": network_server,
     }
@@ -101,11 +107,20 @@ async def _check_database(settings: dict[str, str]) -> dict[str, list[str]]:
     return {"keys": [], "backups": backup_problems}
 
 
-def _check_archive() -> list[str]:
-    if archive := read_archive(layout.ARCHIVE_PATH):
-        os.environ.update(read_environment(layout.ARCHIVE_ENVIRONMENT_PATH))
-        return check_archive_privacy(archive)
-    return []
+async def _check_timeline(archive: Archive, config: DatabaseStartConfig) -> list[str]:
+    try:
+        archived_timeline = find_current_timeline(Bucket(archive))
+    except ClusterError as error:
+        return [str(error)]
+    timeline = await fetch_timeline(
+        [node.superuser_url for node in (config.local_node, *config.peers.values())]
+    )
+    if not timeline or archived_timeline <= timeline:
+        return []
+    return [
+        f"a restore would follow timeline {archived_timeline} of a copy, and not this database's timeline "
+        f"{timeline}; name an empty path in archive.env"
+    ]
 
 
 async def check_network_server(settings: dict[str, str]) -> list[str]:

@@ -6,7 +6,6 @@ import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from datetime import UTC, datetime
 from pathlib import Path
 
 import structlog
@@ -19,7 +18,7 @@ from cuesta.deploy.archive.bootstrap import create_data_directory, delete_reache
 from cuesta.deploy.archive.bucket import Archive, Bucket, read_archive
 from cuesta.deploy.archive.timelines import is_archive_continuous
 from cuesta.deploy.archive.version_offsets import read_version_offset, write_version_offset
-from cuesta.deploy.archive.wal import limit_pending_segments
+from cuesta.deploy.archive.wal import fetch_timeline, list_uploads, switch_segments_forever
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import read_state
 from cuesta.deploy.hosts.layout import ARCHIVE_PATH, DATABASE_START_PATH
@@ -81,8 +80,9 @@ def bootstrap_database(data_directory: Path, archive_path: ArchivePathOption = A
 
     async def finish_restore(url: str) -> None:
         bucket = Bucket(archive)
+        archived_at = max((uploaded_at for uploaded_at, _ in list_uploads(bucket)), default=None)
         async with Database(url) as database:
-            offset = await finish_archive_restore(database, read_version_offset(bucket))
+            offset = await finish_archive_restore(database, read_version_offset(bucket), archived_at)
         with suppress(ClusterError):  # `_record_restores` repeats this.
             write_version_offset(bucket, offset)
 
@@ -101,6 +101,7 @@ def maintain_database() -> None:
             if archive := read_archive(ARCHIVE_PATH):
                 tasks.create_task(_maintain_archive(archive, config))
                 tasks.create_task(_encrypt_archive(archive, config.local_node.superuser_url))
+                tasks.create_task(switch_segments_forever(config.local_node.superuser_url))
                 tasks.create_task(_record_restores(archive, config.local_node.superuser_url))
 
     asyncio.run(run_tasks())
@@ -114,7 +115,6 @@ async def _maintain_archive(archive: Archive, config: DatabaseStartConfig) -> No
         is_primary = await query_value(url, _IS_PRIMARY)
         if is_primary is not None:  # Another host may have performed the restore.
             await delete_reached_target(config)
-            await limit_pending_segments(url)
         try:
             if is_primary and time.monotonic() >= next_check_time:
                 await _check_continuity(archive, url)
@@ -168,7 +168,8 @@ def _open_database(superuser_url: str) -> Database:
 
 async def _check_continuity(archive: Archive, superuser_url: str) -> None:
     """Make a base backup due if the bucket is new, was emptied or lacks a segment."""
-    if not await asyncio.to_thread(is_archive_continuous, Bucket(archive)):
+    timeline = await fetch_timeline([superuser_url])
+    if timeline and not await asyncio.to_thread(is_archive_continuous, Bucket(archive), timeline):
         async with _open_database(superuser_url) as database:
             if await is_schema_current(database):
                 await forget_base_backup(database)
@@ -184,7 +185,7 @@ async def _back_up_if_due(archive: Archive, superuser_url: str) -> None:
             await record_base_backup(database)
             logger.info("base_backup_uploaded")
             try:
-                await asyncio.to_thread(delete_expired_backups, bucket, datetime.now(UTC))
+                await asyncio.to_thread(delete_expired_backups, bucket)
             except ClusterError as error:
                 logger.warning("expired_backups_not_deleted", reason=str(error))
 

@@ -73,8 +73,14 @@ def download_base_backup(bucket: Bucket, backup: BaseBackup, data_directory: Pat
     return all(name.endswith(ENCRYPTED_SUFFIX) for name in names)
 
 
-def delete_expired_backups(bucket: Bucket, now: datetime) -> None:
-    """Delete the backups and the WAL that no restore to a time within RETENTION needs."""
+def delete_expired_backups(bucket: Bucket, now: datetime | None = None) -> None:
+    """Delete the backups and the WAL that no restore to a time within RETENTION needs.
+
+    By default, both this host's clock and the bucket's must show that, because either can be ahead.
+    """
+    now = now or min(
+        datetime.now(UTC), max(bucket.list_objects(_BASE_PREFIX).values(), default=datetime.now(UTC))
+    )
     backups = list_base_backups(bucket)
     cutoff = now - RETENTION
     if not (earlier_ids := [backup.backup_id for backup in backups if backup.finished_at < cutoff]):

@@ -16,7 +16,13 @@ import msgspec
 
 from cuesta.deploy.archive.base_backups import BaseBackup, download_base_backup
 from cuesta.deploy.archive.bucket import Archive, Bucket
-from cuesta.deploy.archive.timelines import find_missing_file, list_usable_backups
+from cuesta.deploy.archive.target_times import find_target_lsn
+from cuesta.deploy.archive.timelines import (
+    find_missing_file,
+    list_replayed_segments,
+    list_usable_backups,
+    prepare_histories,
+)
 from cuesta.deploy.archive.wal import OWNER_PREFIX, WAL_PREFIX, build_restore_command
 from cuesta.deploy.configuration import format_database_url
 from cuesta.deploy.errors import ClusterError
@@ -34,7 +40,7 @@ FinishRestore = Callable[[str], Awaitable[None]]
 
 
 class RecoveryTarget(msgspec.Struct, frozen=True):
-    """The defaults select the end of the latest timeline."""
+    """The defaults select the end of the current timeline."""
 
     time: datetime | None = None
     timeline: int | None = None
@@ -47,6 +53,13 @@ class RecoveryTarget(msgspec.Struct, frozen=True):
                 f"{bucket.archive.url} lacks the WAL file {name}, so a restore would lose every later edit. "
                 "Put the file back, or accept that loss with `cuesta deploy restore --allow-gap`"
             )
+
+    def build_time_parameters(self, bucket: Bucket, backup: BaseBackup) -> dict[str, str]:
+        if not self.time:
+            return {}
+        if lsn := find_target_lsn(bucket, list_replayed_segments(bucket, backup, self.timeline), self.time):
+            return {"recovery_target_lsn": lsn, "recovery_target_inclusive": "off"}
+        return {"recovery_target_time": str(self.time)}
 
     def select_backup(self, backups: list[BaseBackup]) -> BaseBackup:
         for backup in reversed(backups):
@@ -74,8 +87,16 @@ async def create_data_directory(
         target.verify_continuity(bucket, backup := target.select_backup(backups))
         is_encrypted = download_base_backup(bucket, backup, staging_directory)
         with tempfile.TemporaryDirectory(dir=data_directory.parent) as scratch_directory:
+            spool_directory = Path(scratch_directory, "spool")
+            parameters = {
+                "restore_command": build_restore_command(archive, spool_directory),
+                **target.build_time_parameters(bucket, backup),
+                "recovery_target_timeline": prepare_histories(
+                    bucket, backup, target.timeline, spool_directory
+                ),
+            }
             await _replay_wal(
-                archive, target, staging_directory, Path(scratch_directory), finish_restore, is_encrypted
+                archive, parameters, staging_directory, Path(scratch_directory), finish_restore, is_encrypted
             )
     elif bucket.list_objects(WAL_PREFIX):
         raise ClusterError(f"{archive.url} has WAL but no base backup, and a new database would overwrite it")
@@ -99,7 +120,7 @@ async def delete_reached_target(config: DatabaseStartConfig) -> None:
 
 async def _replay_wal(
     archive: Archive,
-    target: RecoveryTarget,
+    recovery_parameters: dict[str, str],
     data_directory: Path,
     scratch_directory: Path,
     finish_restore: FinishRestore,
@@ -116,9 +137,7 @@ async def _replay_wal(
         "hot_standby": "off",
         "archive_mode": "on",
         "archive_command": "",  # The new timeline is uploaded only once Patroni runs the server.
-        "restore_command": build_restore_command(archive, scratch_directory / "spool"),
-        "recovery_target_time": target.time or "",
-        "recovery_target_timeline": target.timeline or "latest",
+        **recovery_parameters,
         "recovery_target_action": "promote",
     }
     options = [f"--{name}={value}" for name, value in parameters.items()]

@@ -1,26 +1,76 @@
-"""Which base backups and segments lie on the way to a timeline. A restore to an earlier time forks it."""
+"""Which base backups and segments lie on the way to a timeline.
+
+A failover takes the next timeline, and a restore starts a new range of them. If the former database keeps
+running, as after a rehearsal, the two therefore overwrite none of each other's files.
+"""
 
 import re
+from datetime import datetime, timedelta
 from io import BytesIO
+from itertools import groupby
 from math import inf
+from pathlib import Path
 
 from cuesta.deploy.archive.base_backups import BaseBackup, list_base_backups
 from cuesta.deploy.archive.bucket import Bucket
 from cuesta.deploy.archive.wal import (
     SEGMENT_BYTES,
+    download_wal_file,
     find_last_segment,
     find_wal_objects,
     format_segment_name,
     get_segment_number,
     get_timeline,
     list_segments,
+    list_uploads,
 )
+from cuesta.deploy.errors import ClusterError
 
+TIMELINE_RANGE_SIZE = 500
+
+_CONCURRENCY_PERIOD = timedelta(minutes=5)
 _HISTORY_LINE_PATTERN = re.compile(rb"^(\d+)\t([0-9A-F]+)/([0-9A-F]+)", re.MULTILINE)
 
 
+def find_current_timeline(bucket: Bucket) -> int:
+    """Return the highest timeline of the database that was the last to upload its WAL."""
+    if not (uploads := list_uploads(bucket)):
+        return 1
+    last_timelines = {
+        each // TIMELINE_RANGE_SIZE: each for each in sorted(timeline for _, timeline in uploads)
+    }
+    recent_timelines = (
+        last_timelines[timeline // TIMELINE_RANGE_SIZE]
+        for uploaded_at, timeline in uploads
+        if uploaded_at > uploads[-1][0] - _CONCURRENCY_PERIOD
+    )
+    timelines = [timeline for timeline, _ in groupby(recent_timelines)]
+    if len(timelines) > len(set(timelines)) + 1:  # One repetition is a return to the former database.
+        raise ClusterError(
+            f"the databases on timelines {' and '.join(map(str, sorted(set(timelines))))} both upload to "
+            f"{bucket.archive.url}; stop the copy, or choose with `cuesta deploy restore --timeline`"
+        )
+    return timelines[-1]
+
+
+def prepare_histories(bucket: Bucket, backup: BaseBackup, timeline: int | None, spool_directory: Path) -> str:
+    """Write the history files for a recovery from `backup`, and return its recovery_target_timeline.
+
+    PostgreSQL continues on the first later timeline without such a file, so empty ones fill the used ranges.
+    """
+    ends = _read_timeline_ends(bucket, [backup], timeline)
+    spool_directory.mkdir()
+    for ancestor in ends:
+        download_wal_file(bucket, f"{ancestor:08X}.history", spool_directory)
+    range_count = max([*ends, *(each for _, each in list_uploads(bucket))]) // TIMELINE_RANGE_SIZE + 1
+    for skipped in range(max(ends) + 1, range_count * TIMELINE_RANGE_SIZE):
+        (spool_directory / f"{skipped:08X}.history").touch()
+    # A bucket that was added after the last failover has no history of the current timeline.
+    return "current" if max(ends) == backup.timeline else str(max(ends))
+
+
 def list_usable_backups(bucket: Bucket, timeline: int | None = None) -> list[BaseBackup]:
-    """Return the backups from which a recovery reaches `timeline`, by default the latest, oldest first."""
+    """Return the backups from which a recovery reaches `timeline`, by default the current, oldest first."""
     backups = list_base_backups(bucket)
     ends = _read_timeline_ends(bucket, backups, timeline)
     backups = [each for each in backups if _is_replayed(each.first_segment, ends)]
@@ -34,23 +84,29 @@ def list_usable_backups(bucket: Bucket, timeline: int | None = None) -> list[Bas
     ]
 
 
-def is_archive_continuous(bucket: Bucket) -> bool:
+def is_archive_continuous(bucket: Bucket, timeline: int | None = None) -> bool:
     """Return whether a restore would find a base backup, and every segment from there to the latest one."""
-    backups = list_usable_backups(bucket)
-    return bool(backups) and not find_missing_file(bucket, backups[-1])
+    backups = list_usable_backups(bucket, timeline)
+    return bool(backups) and not find_missing_file(bucket, backups[-1], timeline)
+
+
+def list_replayed_segments(bucket: Bucket, backup: BaseBackup, timeline: int | None) -> dict[str, datetime]:
+    """Return the upload time of each segment on the way from `backup` to the end of `timeline`, by name."""
+    ends = _read_timeline_ends(bucket, [backup], timeline)
+    times = list_segments(bucket, backup.first_segment)
+    return {name: uploaded_at for name, uploaded_at in times.items() if _is_replayed(name, ends)}
 
 
 def find_missing_file(bucket: Bucket, backup: BaseBackup, timeline: int | None = None) -> str | None:
     """Return the first WAL file whose absence ends a recovery from `backup` before the archive's end."""
     ends = _read_timeline_ends(bucket, [backup], timeline)
-    names = list_segments(bucket, backup.first_segment)
-    numbers = {get_segment_number(name) for name in names if _is_replayed(name, ends)}
+    numbers = set(map(get_segment_number, list_replayed_segments(bucket, backup, max(ends))))
     first_number = get_segment_number(backup.first_segment)
     for number in range(first_number, max(numbers, default=first_number) + 1):
         if number not in numbers:
             return format_segment_name(min(each for each, end in ends.items() if number < end), number)
-    if timeline is None and max(map(get_timeline, names)) > max(ends):
-        return f"{max(ends) + 1:08X}.history"
+    if timeline is None and (current_timeline := find_current_timeline(bucket)) > max(ends):
+        return f"{current_timeline:08X}.history"
     return None
 
 
@@ -62,9 +118,10 @@ def _is_replayed(segment_name: str, ends: dict[int, float]) -> bool:
 def _read_timeline_ends(bucket: Bucket, backups: list[BaseBackup], timeline: int | None) -> dict[int, float]:
     """Return the number of the segment in which `timeline` and each of its ancestors ends."""
     if timeline is None:
-        timeline = max((backup.timeline for backup in backups), default=1)
-        while find_wal_objects(bucket, f"{timeline + 1:08X}.history"):
-            timeline += 1
+        timeline = find_current_timeline(bucket)
+        backup_timelines = {1, *(backup.timeline for backup in backups)}
+        while timeline not in backup_timelines and not find_wal_objects(bucket, f"{timeline:08X}.history"):
+            timeline -= 1
     history = BytesIO()
     for name in find_wal_objects(bucket, f"{timeline:08X}.history").values():
         bucket.download_stream(name, history)

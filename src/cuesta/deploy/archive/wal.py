@@ -1,10 +1,13 @@
 """Uploads and downloads the files of the write-ahead log: segments, timeline histories and backup labels."""
 
+import asyncio
 import re
 import shlex
 import struct
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from datetime import datetime
 from io import BytesIO
 from pathlib import Path
 
@@ -22,6 +25,7 @@ WAL_PREFIX = "wals/"
 OWNER_PREFIX = "owner/"
 SEGMENT_BYTES = 2**24
 SEGMENT_INTERVAL_S = 30  # With the time of one upload, this bounds the edits that are lost with all disks.
+SEGMENT_CHECK_INTERVAL_S = 5
 MAX_PENDING_SEGMENT_COUNT = 16
 DOWNLOAD_ATTEMPT_COUNT = 3
 EXIT_NOT_FOUND = 100  # No other failure of the command line has this status.
@@ -30,6 +34,7 @@ _TIMELINE_DIGIT_COUNT = 8
 _DIRECTORY_DIGIT_COUNT = 16
 _SEGMENTS_PER_DIRECTORY = 2**32 // SEGMENT_BYTES
 _SEGMENT_PATTERN = re.compile("[0-9A-F]{24}")
+_SELECT_CURRENT_SEGMENT = "SELECT pg_walfile_name(pg_current_wal_lsn()) WHERE NOT pg_is_in_recovery()"
 _SYSTEM_ID = struct.Struct("q")
 _SYSTEM_ID_OFFSET = 24  # This is its offset in a segment. In pg_control, it is the first field.
 
@@ -45,11 +50,15 @@ def build_archive_parameters(archive: Archive) -> dict[str, str]:
 
 
 def build_restore_command(archive: Archive, spool_directory: Path) -> str:
-    """PostgreSQL takes any exit status up to 125 for the end of the WAL, so other failures give 255."""
+    """PostgreSQL takes any exit status up to 125 for the end of the WAL, so other failures give 255.
+
+    `spool_directory` must already have all history files.
+    """
     download = shlex.join([f"{archive.bin_directory}/cuesta", "wal", "download", "%f", str(spool_directory)])
     path = shlex.quote(f"{spool_directory}/%f")
     exit_after_failure = f"exit $(($? == {EXIT_NOT_FOUND} ? 1 : 255))"
-    return f"test -e {path} || {download} || {exit_after_failure}; mv {path} %p || exit 255"
+    copy_history = f"case %f in *.history) test -e {path} || exit 1; cp {path} %p || exit 255; exit; esac"
+    return f"{copy_history}; test -e {path} || {download} || {exit_after_failure}; mv {path} %p || exit 255"
 
 
 def claim_archive(bucket: Bucket, system_id: int) -> None:
@@ -156,10 +165,46 @@ def find_last_segment(bucket: Bucket, first_name: str) -> str:
     return first_name
 
 
-def list_segments(bucket: Bucket, first_name: str) -> list[str]:
-    """Return the names of the archived segments from `first_name` on, and of all on later timelines."""
-    names = map(_get_file_name, bucket.list_objects(WAL_PREFIX, _get_directory(first_name) + first_name))
-    return list(filter(_SEGMENT_PATTERN.fullmatch, names))
+def list_segments(bucket: Bucket, first_name: str) -> dict[str, datetime]:
+    """Return the upload time of each segment from `first_name` on, and of all on later timelines."""
+    times = bucket.list_objects(WAL_PREFIX, _get_directory(first_name) + first_name)
+    return {
+        file_name: uploaded_at
+        for name, uploaded_at in times.items()
+        if _SEGMENT_PATTERN.fullmatch(file_name := _get_file_name(name))
+    }
+
+
+def list_uploads(bucket: Bucket) -> list[tuple[datetime, int]]:
+    """Return the bucket's modification time and the timeline of each WAL file, oldest first."""
+    return sorted(
+        (uploaded_at, get_timeline(file_name))
+        for name, uploaded_at in bucket.list_objects(WAL_PREFIX).items()
+        if _SEGMENT_PATTERN.match(file_name := _get_file_name(name)) or file_name.endswith(".history")
+    )
+
+
+async def fetch_timeline(superuser_urls: list[str]) -> int | None:
+    """Return the timeline of the first of these servers that answers as a primary."""
+    for url in superuser_urls:
+        if name := await query_value(url, _SELECT_CURRENT_SEGMENT):
+            return get_timeline(name)
+    return None
+
+
+async def switch_segments_forever(superuser_url: str) -> None:
+    """End each overdue segment. After its clock steps back, PostgreSQL waits until that has caught up."""
+    previous_name, started_at = None, time.monotonic()
+    while True:
+        await asyncio.sleep(SEGMENT_CHECK_INTERVAL_S)
+        await limit_pending_segments(superuser_url)
+        name = await query_value(
+            superuser_url, f"{_SELECT_CURRENT_SEGMENT} AND current_setting('archive_timeout') <> '0'"
+        )
+        if name != previous_name:
+            previous_name, started_at = name, time.monotonic()
+        elif name and time.monotonic() - started_at > SEGMENT_INTERVAL_S:
+            await query_value(superuser_url, "SELECT pg_switch_wal()")
 
 
 async def limit_pending_segments(superuser_url: str) -> None:

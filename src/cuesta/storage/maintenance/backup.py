@@ -104,11 +104,17 @@ async def restore_backup(
     return manifest
 
 
-async def finish_archive_restore(database: Database, recorded_offset: int = 0) -> int:
-    """Make a database safe to serve after a point-in-time recovery, and return its version offset."""
+async def finish_archive_restore(
+    database: Database, recorded_offset: int = 0, archived_at: datetime | None = None
+) -> int:
+    """Make a database safe to serve after a point-in-time recovery, and return its version offset.
+
+    `archived_at` is the time of the archive's last upload. Any later time in the data is of a wrong clock.
+    """
     async with database.write(timeout_s=None) as connection:
         await apply_migrations(connection, list_migration_ids())
         written_at = await connection.fetchval(_SELECT_LAST_WRITE_TIME)
+        written_at = min(written_at, archived_at or written_at)
         offset = await advance_counters(connection, written_at, ReplacedCounters(), recorded_offset)
         await record_lost_period(connection, written_at.timestamp())
         await suspend_unknown_tokens(connection)

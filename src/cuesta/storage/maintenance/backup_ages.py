@@ -1,14 +1,16 @@
 """How far the archive is behind the database."""
 
+from math import inf
 from typing import NamedTuple
 
 from cuesta.storage.connection.database import Database
 
 BASE_BACKUP_INTERVAL_S = 86_400
+_CLOCK_TOLERANCE_S = 10
 
 
 class BackupAges(NamedTuple):
-    """An age is infinite if nothing has been uploaded."""
+    """An age is infinite if nothing has been uploaded, or if the clock has since stepped back."""
 
     base_backup_s: float
     archived_wal_s: float
@@ -22,7 +24,7 @@ async def fetch_backup_ages(database: Database) -> BackupAges:
         FROM installation, pg_stat_archiver
         """
     )
-    return BackupAges(*row)
+    return BackupAges(*(inf if age_s < -_CLOCK_TOLERANCE_S else age_s for age_s in row))
 
 
 async def record_base_backup(database: Database) -> None:
