@@ -41,7 +41,16 @@ The costs are first guesses, and were not fitted. Safety does not rest on them, 
 Two kinds of evidence are new. Timestamps of equal age show a wrong clock and no delay. A collar reports at least every 6 minutes, so the
 counters that it needed since a crash or a restore cannot be those of a forgotten return.
 
-With all faults, 1,825 of 4,000 runs now have a further event (46%, from 64%), and 277 a merge. With counter resets alone, 1 of 400 has one (from 21%).
+| Runs with all faults | Hidden | Wrong and certain | Merged, uncertain | Without an event of its own | One more event |
+|---|---|---|---|---|---|
+| Before, 5,000 from seed 100,000 | 1 | 1 | 7.5% | 7 of 300 others | 64% |
+| First version, the same seeds; it also had one wrong final state | 1 | 1 | 9.5% | 0.7% | 44% |
+| Second version, 4,000 from 200,000 | 0 | 0 | 7.3% | 1.2% | 43% |
+| Third version, with the database's window, 4,000 from 0 | 1 | 0 | 6.9% | 1.2% | 46% |
+| Final, 20,000 fresh ones from 300,000 | 0 | 2 | 7.1% | 0.7% | 46% |
+| Final, 5,000 fresh ones from 400,000 | 1 | 0 | 7.3% | 0.9% | 45% |
+
+With counter resets alone, a further event fell from 64 of 300 runs to 1 of 400. With restores alone, it only fell from 27% to 22%.
 
 Wrong guesses:
 
@@ -66,6 +75,8 @@ Wrong guesses:
 Two kinds have no answer that is safe for both and still exact without faults. If a replay or a reset continues the counters of an escape, the
 webhooks are those of one ordinary escape, which has one event; the animal is shown as escaped. And if a reset and a clock step together fill a gap
 in the log, the webhook is that of an ordinary delay; the event has `has_returned`, and the collar's next report raises the alarm.
+Three of the 25,000 final runs are unsafe, and are expected failures. In 403347 a crash erased the collar's only contact, so a replay after a reset had the
+counter of an ordinary return. In 307976 and 309946 a delayed return arrived after the backup and was lost in the restore, so an escape kept its later end.
 The estimate can also simply be wrong where several faults meet. Two such merges remain as expected failures of the property test.
 
 `python -m tests.reconciler.escape_search` repeats the search.

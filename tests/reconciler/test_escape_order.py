@@ -15,6 +15,7 @@ RARE_SEEDS = (
     1594,
     2004,
     2924,
+    3060,
     3080,
     3133,
     4123,
@@ -76,8 +77,23 @@ def test_a_fault_neither_merges_nor_hides_escapes_and_a_further_one_is_uncertain
             assert any(each.is_uncertain for each in escapes), seed
 
 
-def test_all_faults_together_hide_no_escape_and_every_error_is_uncertain():
-    for seed, world in run_worlds(FAULTS, (*range(SEED_COUNT), *RARE_SEEDS)):
+ERASED_ORDER = pytest.mark.xfail(strict=True, reason="A crash has erased all evidence of a counter reset.")
+LOST_RETURN = pytest.mark.xfail(
+    strict=True, reason="A restore has lost a return that arrived after the backup."
+)
+
+
+@pytest.mark.parametrize(
+    "seeds",
+    [
+        (*range(SEED_COUNT), *RARE_SEEDS),
+        pytest.param([403347], marks=ERASED_ORDER),
+        pytest.param([307976], marks=LOST_RETURN),
+        pytest.param([309946], marks=LOST_RETURN),
+    ],
+)
+def test_all_faults_together_hide_no_escape_and_every_error_is_uncertain(seeds):
+    for seed, world in run_worlds(FAULTS, seeds):
         assert all(world.find_escape(each) for each in world.list_accepted_reports() if each.is_escaped)
         assert (world.hidden_escapes, world.store.is_escaped) == ([], world.is_escaped), seed
         for _, escapes in list_errors(world):
