@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 
 import pytest
 
@@ -15,7 +16,7 @@ async def connect_to_server(reply, closes=False):
 
     async def answer_requests(reader, writer):
         writers.append(writer)
-        with contextlib.closing(writer):
+        with contextlib.closing(writer), contextlib.suppress(ConnectionResetError):
             while await reader.read(4096):
                 for offset in range(0, len(reply), 7):
                     writer.write(reply[offset : offset + 7])
@@ -62,3 +63,16 @@ async def test_a_connection_is_not_reused_after_a_timeout():
             with pytest.raises(TimeoutError):
                 await send_request(0.2)
     assert len(connections) == 2
+
+
+async def test_a_timeout_resets_the_connection_so_that_the_request_is_not_retransmitted():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        client = Http1Client(f"http://127.0.0.1:{listener.getsockname()[1]}", "token")
+        with contextlib.closing(client), pytest.raises(TimeoutError):
+            await client.send_request(b"POST", b"/", b"text/plain", b"x", timeout_s=3)
+        with (
+            listener.accept()[0] as connection,
+            connection.makefile("rb") as stream,
+            pytest.raises(ConnectionResetError),
+        ):
+            await asyncio.to_thread(stream.read)

@@ -5,8 +5,11 @@ much CPU per request (journal/http-clients.md). It follows no redirect, uses no 
 """
 
 import asyncio
+import socket
 import ssl
+import struct
 import time
+from contextlib import suppress
 from http import HTTPStatus
 from typing import cast
 from urllib.parse import quote, urlsplit
@@ -53,6 +56,12 @@ class _Connection(asyncio.Protocol):
         if future := self._take_future():
             future.set_exception(error)
         self.transport.abort()
+
+    def discard_unsent_data(self) -> None:
+        """Make `abort` reset the connection. After a plain close, the kernel retransmits for minutes."""
+        if connection_socket := self.transport.get_extra_info("socket"):
+            with suppress(OSError):
+                connection_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -169,6 +178,7 @@ class Http1Client:
     def _check_deadlines(self) -> None:
         now = time.monotonic()
         for connection in [each for each in self._busy if each.deadline < now]:
+            connection.discard_unsent_data()
             connection.abort(TimeoutError("timed out"))
         if (oldest := next(iter(self._idle), None)) and self._idle[oldest] < now:
             oldest.transport.close()
