@@ -29,3 +29,15 @@ The model compares `ranch_released`, `herd_ready`, `edit_complete` and the anima
 reported. Proofs must have each period and open fence, and the escapes of animals and herds as well as collars. An edit's
 proof must have the assignments that a period's proof states. `--frequent-regroupings` retags, retires, reuses, transfers
 and regroups collars twice as often during a release or a handover, and also draws a herd's undo.
+
+## What the extended test found
+
+Of the first 340 fresh sequences on a large machine, 11 failed. Each is now in `tests/model/sequences`.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 22000017, 22000041, 22000066, 22100072 | An event named an edit that got 404 | See [automatic-edit-not-found.md](automatic-edit-not-found.md) |
+| 22100029, 22100098 | A rejoin got `superseded`, because an undone release still listed the same pen | The comparison of suspended pens includes their release |
+| 9063032, an earlier sequence | A herd omitted a suspended pen, because the same edit applied to another of its collars | Pens are compared for each collar |
+| 22000026, 22100118, 22200014, 22200018 | After a restore, a silent collar no longer blocks a cancellation, so its `due_version` rises | The model follows the manual, and instead requires that the collar never activates that version |
+| 22000059 | The model expected `not_entered` after a delayed escape that no return followed | It expects `escaped`, as the manual says |

@@ -14,7 +14,11 @@ async def check_accepted_uplink(world, ranch, name, uplink, is_duplicate):
         return
     previous_count = device.reports.min_escape_count
     device.reports.record_acceptance(report.run_number, report.containment)
-    if uplink is device.latest_uplink and not is_duplicate and report.containment != "not_entered":
+    is_superseded = any(
+        each.report.run_number > report.run_number and each.report.containment != "not_entered"
+        for each in device.delivered_uplinks
+    )
+    if not (is_superseded or is_duplicate or report.containment == "not_entered"):
         device.is_reported_escaped = report.containment == "escaped"
     if report.containment == "escaped":
         is_new = device.reports.min_escape_count > previous_count

@@ -75,7 +75,10 @@ def _check_lost_version(world, ranch, name, previous):
     [previous_move, *later_moves], _ = ranch.checked_plans[name]
     is_unchanged = move == previous_move and all(each.time_s > model.now_s for each in later_moves)
     if is_unchanged and world.devices[name].faults.isdisjoint({"storage_lost", "wrong_clock"}):
-        require_equal("due_version after a restore", name, collar["due_version"], previous["due_version"])
+        if "silent" not in collar["flags"] + previous["flags"]:
+            require_equal("due_version after a restore", name, collar["due_version"], previous["due_version"])
+        elif collar["due_version"] != previous["due_version"]:
+            world.withheld_versions.add((name, collar["due_version"]))
 
 
 def _check_unchosen_versions(world, ranch, name):
@@ -91,6 +94,7 @@ def _check_unchosen_versions(world, ranch, name):
     if any(move.sequence >= ranch.restored_change_count for move in model.list_future_moves(collar)):
         world.replanned_names.add(name)
     is_untold = name in world.ahead_names - world.warned_names - world.replanned_names
+    is_untold |= name in world.ahead_names and (name, device.list_versions()[0]) in world.withheld_versions
     if (
         is_untold
         and "storage_lost" not in device.faults

@@ -19,7 +19,7 @@ def check_suspended_moves(ranch):
         times = [move["activate_at"] for move in ranch.herds[herd_id]["suspended_moves"]]
         require_equal(
             "times of suspended_moves",
-            herd_id,
+            f"{herd_id}, whose suspended moves are {moves},",
             {text and ranch.translator.parse_time(text) for text in times},
             {move.time_s if move.time_s > model.now_s else None for move in moves},
         )

@@ -81,6 +81,7 @@ class World:
         self.announced_names = set()  # `changes.fences` has listed these names in the present step.
         self.ahead_names = set()  # These hold a lost version, and no farmer has chosen their fence since.
         self.replanned_names = set()  # These have had a move from after the restore in their plan.
+        self.withheld_versions = set()  # Each is a silent collar's name, and a reissue of the backup's fence.
         self.version_floor = -1  # Versions from after the latest restore are above this value.
         self.devices = {}
         for index, name in enumerate(COLLAR_NAMES):

@@ -165,11 +165,11 @@ class PlanState:
                 others.append(replace(cohort, dev_euis=cohort.dev_euis - common) if common else cohort)
         return selected, others
 
-    def list_suspended_keys(self, dev_euis: Set[str]) -> set[tuple[str, int]]:
-        """Return a DevEUI and a key for each individual move of `dev_euis` in `release_patches`."""
+    def list_suspended_keys(self, dev_euis: Set[str]) -> set[tuple[str, str, int]]:
+        """Return a release id, a DevEUI and a key for each move of `dev_euis` in `release_patches`."""
         return {
-            (dev_eui, move.key)
-            for patch in self.release_patches.values()
+            (release_id, dev_eui, move.key)
+            for release_id, patch in self.release_patches.items()
             for members, part in patch.collars
             for dev_eui in members & dev_euis
             for move in part.removed_moves

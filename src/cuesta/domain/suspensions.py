@@ -34,15 +34,20 @@ def list_suspended_moves(state: PlanState) -> dict[str, list[Move]]:
     if resumed is state:
         return {}
 
-    def list_moves(plans: PlanState, herd_key: str) -> Iterator[Move]:
-        yield from list_pending_moves(plans.herds[herd_key].moves, plans.now)
-        for cohort in plans.cohorts:
-            if cohort.herd_key == herd_key:
-                yield from list_live_moves(cohort.individual_moves, plans.now)
+    def list_moves(herd_key: str) -> Iterator[Move]:
+        yield from list_pending_moves(resumed.herds[herd_key].moves, state.now)
+        yield from list_gained_pens(state, resumed, herd_key)
 
-    return {
-        key: _subtract_moves(resumed, list_moves(resumed, key), list_moves(state, key)) for key in state.herds
-    }
+    return {key: _subtract_moves(resumed, list_moves(key), herd.moves) for key, herd in state.herds.items()}
+
+
+def list_gained_pens(before: PlanState, after: PlanState, herd_key: str) -> Iterator[Move]:
+    """Yield the individual moves that a collar of the herd has in `after`, and not in `before`."""
+    for cohort in (each for each in after.cohorts if each.herd_key == herd_key):
+        keys = {0, *(move.key for move in before.get_origin(cohort).individual_moves)}
+        yield from (
+            move for move in list_live_moves(cohort.individual_moves, after.now) if move.key not in keys
+        )
 
 
 def list_forfeited_moves(before: PlanState, after: PlanState) -> list[ForfeitedMove]:

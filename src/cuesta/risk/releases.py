@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from cuesta.domain.state import PlanState
+from cuesta.domain.suspensions import list_gained_pens
 from cuesta.domain.timelines import get_due_move
 from cuesta.risk.inputs import Circumstances
 from cuesta.risk.warnings import Finding, Risk
@@ -34,9 +35,8 @@ def assess_suspended_moves(
             continue
         if not later_herd and any(each.herd_key == herd_key for each in before.cohorts):
             continue  # The herd is merged, so `forfeited_moves` has what its collars lose.
-        timelines = [each.individual_moves for each in after.cohorts if each.herd_key == herd_key]
-        timelines.append(later_herd.moves if later_herd else ())
-        resumed_keys = {move.key for timeline in timelines for move in timeline}
+        resumed_keys = {move.key for move in list_gained_pens(before, after, herd_key)}
+        resumed_keys.update(move.key for move in (later_herd.moves if later_herd else ()))
         for move in moves:
             if move.key not in resumed_keys:
                 reference = circumstances.refer_to_move(move, after.now)

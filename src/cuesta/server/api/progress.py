@@ -14,7 +14,7 @@ from cuesta.server.api.edit_views import convert_edit, fetch_estimates
 from cuesta.server.api.paging import Cursor, Limit, build_page
 from cuesta.server.api.route_class import create_router
 from cuesta.storage.edits import progress
-from cuesta.storage.plans.change_records import fetch_change
+from cuesta.storage.plans.change_records import find_change
 
 router = create_router("progress")
 
@@ -41,7 +41,7 @@ async def get_edit(context: Context, ranch_id: RanchId, edit_id: ResourceId) -> 
     """Return the edit with its progress and completion estimate, which exist as soon as it is saved."""
     async with context.read_ranch(ranch_id, reuses_plans=True) as ranch:
         status = await progress.fetch_edit_status(ranch, edit_id)
-        change = await fetch_change(ranch, status.edit.change_id) if status.edit.change_id else None
+        change = await find_change(ranch, status.edit.change_id)
     return convert_edit(status, await fetch_estimates(context.live_view, ranch_id, [status]), change)
 
 

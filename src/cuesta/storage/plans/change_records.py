@@ -76,11 +76,16 @@ async def insert_change(ranch: LockedRanch, change: ChangeRecord, patch: Patch |
     )
 
 
-async def fetch_change(ranch: RanchSnapshot, change_id: str) -> ChangeRecord:
+async def find_change(ranch: RanchSnapshot, change_id: str | None) -> ChangeRecord | None:
+    """There is no record for an edit of release 0.1.0, or for one that the backend issued by itself."""
     row = await ranch.connection.fetchrow(f"{_SELECT} AND change_id = $2", ranch.ranch_id, change_id)
-    if row is None:
+    return _parse_change(row) if row else None
+
+
+async def fetch_change(ranch: RanchSnapshot, change_id: str) -> ChangeRecord:
+    if (change := await find_change(ranch, change_id)) is None:
         raise NotFoundError(f"ranch {ranch.ranch_id!r} has no change {change_id!r}")
-    return _parse_change(row)
+    return change
 
 
 async def list_changes(
