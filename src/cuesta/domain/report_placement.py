@@ -86,20 +86,8 @@ def _list_placements(log: Sequence[ContainmentReport], report: ContainmentReport
         or is_near_successor(each, report)
         or is_near_successor(report, each)
     ]
-    latest_time = max(report.arrived_at, report.reported_at)
-    while any(each.reported_at == latest_time for each in anchors):
-        latest_time = math.nextafter(latest_time, math.inf)
     is_old, is_prompt = report.arrival is Arrival.OLD, _is_prompt(log, report)
-    earliest_time = get_earliest_time(report)
-    if is_prompt and not is_old:
-        earliest_time = latest_time - MAX_WEBHOOK_DELAY_S
-    if report.is_answer:
-        earliest_time = max(
-            [
-                earliest_time,
-                *(each.reported_at for each in log if each.is_escaped and each.reported_at < latest_time),
-            ]
-        )
+    earliest_time, latest_time = _find_time_range(anchors, report, is_prompt and not is_old)
     for before, after in pairwise([None, *anchors, None]):
         min_time = max(math.nextafter(before.reported_at, math.inf) if before else 0, earliest_time)
         max_time = min(math.nextafter(after.reported_at, 0) if after else math.inf, latest_time)
@@ -136,6 +124,18 @@ def _list_placements(log: Sequence[ContainmentReport], report: ContainmentReport
             is_estimated = not (is_prompt or report.arrival is Arrival.HIGHEST)
             cost += _UNKNOWN_OFFSET_COST * (not is_prompt)
             yield _Placement(cost, latest_time, is_estimated, before, None)
+
+
+def _find_time_range(
+    anchors: Sequence[ContainmentReport], report: ContainmentReport, is_recent: bool
+) -> tuple[float, float]:
+    latest_time = max(report.arrived_at, report.reported_at)
+    while any(each.reported_at == latest_time for each in anchors):  # It must be inside a gap.
+        latest_time = math.nextafter(latest_time, math.inf)
+    bounds = [latest_time - MAX_WEBHOOK_DELAY_S if is_recent else get_earliest_time(report)]
+    if report.is_answer:
+        bounds += (each.reported_at for each in anchors if each.is_escaped and each.reported_at < latest_time)
+    return max(bounds), latest_time
 
 
 def _convert_timestamp(
