@@ -6,10 +6,11 @@ a signed escape from its former fence. And a delayed escape followed a transferr
 **Cause.** The log belongs to a collar, and took every escaped report. Only the path for collars without an owner compared a report's time with the retirement.
 
 **Fix.** `storage/collars/wearers.py` decides in the writing transaction, from the collar's periods, so a node's stale record does not matter. A report from
-after a retirement is dropped. So is one of a fence from before the reuse, unless the new animal was reported inside it. One from before the former animal lost
+after a retirement is dropped. So is one of a fence from before the reuse, if its position is inside the new animal's own fence. One from before the former animal lost
 the collar becomes an uncertain incident and an event of that ranch. A delayed webhook no longer restores an erased position.
 
 Dropping every escape from a former fence was rejected: a collar that returns to its own herd holds the right paddock, and its animal can really leave it.
+The first fix required an inside report since the reuse, and the model-based test soon had an escape without one, which was hidden. Without a position, the alarm stays.
 
 **Cost.** One indexed statement for each batch with an escaped report. Behind a slow network server clock, a reused collar's position shows later by that error.
 

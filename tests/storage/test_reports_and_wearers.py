@@ -6,9 +6,10 @@ from cuesta.storage.collars.registration import retire_collar
 from cuesta.storage.collars.transfers import transfer_collar
 from cuesta.storage.plans.submissions import Submission
 from cuesta.storage.ranches.transactions import lock_ranch
+from tests.storage.test_observations import OUTSIDE
 from tests.storage.test_registration import CONSENT
 from tests.storage.test_retired_reports import list_escapes, start_collar
-from tests.support.fences import create_paddock
+from tests.support.fences import CENTER, create_paddock
 from tests.support.storage import COW_1, RanchDriver
 
 
@@ -19,16 +20,20 @@ async def test_a_retired_collar_that_its_owner_still_serves_raises_no_escape(ran
     assert await list_escapes(collar) == []
 
 
-@pytest.mark.parametrize("inside_count", [0, 1])
-async def test_a_new_animal_escapes_from_the_former_fence_only_if_it_was_inside(ranch, inside_count):
+@pytest.mark.parametrize(
+    ("inside_count", "position", "expected_count"), [(0, CENTER, 0), (0, OUTSIDE, 1), (1, CENTER, 1)]
+)
+async def test_a_reused_collar_raises_no_escape_for_being_carried_to_its_new_animal(
+    ranch, inside_count, position, expected_count
+):
     collar = await start_collar(ranch)
     await ranch.run(retire_collar, COW_1)
     await ranch.save("cows", create_paddock(5))
     await ranch.register(cows=[COW_1])
     await collar.start_node()
     await collar.send_reports(count=inside_count)
-    await collar.send_reports("escaped", count=2)
-    assert len(await list_escapes(collar)) == inside_count
+    await collar.send_reports("escaped", count=2, position=position)
+    assert len(await list_escapes(collar)) == expected_count
 
 
 async def test_an_escape_from_before_a_transfer_stays_in_the_former_ranch(database, ranch):

@@ -4,15 +4,16 @@ from collections.abc import Mapping, Sequence
 
 from asyncpg import Record
 
-from cuesta.protocol.fence import convert_to_degrees
+from cuesta.protocol.fence import NO_FENCE, Fence, convert_to_degrees
 from cuesta.protocol.records import ContainmentReport
 from cuesta.protocol.report import Containment
 from cuesta.storage.connection.database import Connection
+from cuesta.storage.plans.versions import fetch_assignments
 from cuesta.storage.ranches.event_log import NewEvent
 
 # A reuse erases the contact's containment, so a stored one is that of the present animal.
 _SELECT_WEARERS = f"""
-    SELECT dev_eui, retired_at, reuse.*, EXISTS (
+    SELECT dev_eui, ranch_id, retired_at, reuse.*, EXISTS (
         SELECT FROM contacts WHERE dev_eui = c.dev_eui AND containment >= {Containment.CONTAINED}
     ) AS has_entered
     FROM collars c LEFT JOIN LATERAL (
@@ -45,8 +46,13 @@ async def select_own_reports(
     dev_euis = [dev_eui for dev_eui in reports if any(each.is_escaped for each in reports[dev_eui])]
     for row in await connection.fetch(_SELECT_WEARERS, dev_euis) if dev_euis else ():
         collar_reports = reports[row["dev_eui"]]
+        key = row["ranch_id"], row["first_version"] or 0
+        assignment = (await fetch_assignments(connection, {key})).get(key)
+        own_fence = assignment.fence if assignment else NO_FENCE
         others = [
-            each for each in collar_reports if each.is_escaped and not _is_own(row, each, collar_reports)
+            each
+            for each in collar_reports
+            if each.is_escaped and not _is_own(row, own_fence, each, collar_reports)
         ]
         own_reports[row["dev_eui"]] = [each for each in collar_reports if each not in others]
         for report in others:
@@ -55,18 +61,22 @@ async def select_own_reports(
     return own_reports, events
 
 
-def _is_own(row: Record, escaped: ContainmentReport, reports: Sequence[ContainmentReport]) -> bool:
+def _is_own(
+    row: Record, own_fence: Fence, escaped: ContainmentReport, reports: Sequence[ContainmentReport]
+) -> bool:
     if row["retired_at"] and escaped.reported_at > row["retired_at"]:
         return False
     if row["started_at"] is None:
         return True
     if escaped.version >= row["first_version"]:  # A slow clock must not hide an escape from its own fence.
         return row["first_version"] > 0 or bool(escaped.reported_at >= row["started_at"])
-    # The collar has left its former fence by being carried away, unless the present animal was inside that.
+    if escaped.reported_at < row["started_at"]:
+        return False
     has_entered = row["has_entered"] or any(
         each.is_inside and each.reported_at >= row["started_at"] for each in reports
     )
-    return bool(has_entered and escaped.reported_at >= row["started_at"])
+    # The collar was carried out of its former fence only if it is now inside the animal's own one.
+    return has_entered or not (escaped.position and own_fence.rings and own_fence.contains(escaped.position))
 
 
 async def _record_former_escape(
