@@ -19,3 +19,7 @@ These still get nothing until the database returns. A node without the database 
 warnings would assume that the collar holds no fence. The only alternative is to assume that every unheard collar may hold each fence,
 which marks every ranch before its collars are fitted ([fence-graphs.md](fence-graphs.md#the-first-contact)). The takeover test has its
 earlier workload again, as an expected failure.
+
+A lease was considered too: deliver once the ranch's [watermark](reports-lost-in-an-outage.md) is overdue, and let the warnings assume
+such delivery from then on. It fails for a change that commits just before the outage. That change was assessed without the collar, and
+the owner, which has not loaded it, would deliver the fence that it replaced. So the probes of delivery gaps also keep their heard collars.

@@ -1,6 +1,8 @@
 """An ingress and two nodes, with TLS as in production, under more webhooks than the nodes can take."""
 
 import asyncio
+import signal
+import ssl
 import time
 from collections import Counter
 
@@ -78,9 +80,38 @@ async def test_a_pause_of_all_nodes_opens_no_connection_and_reloads_no_ranch(har
     expected_load_counts = [(await harness.get_metrics(node))[load_key] for node in (first, second)]
     async with harness.inject_fault("pause", first), harness.inject_fault("pause", second):
         assert await collar.send_uplink() == 503
+        # `resume` first lists a node's processes. An owner reloads if its peer resumes 0.5 s after it.
+        for node in (first, second):
+            node.send_signal(signal.SIGCONT)
     await collar.confirm_new_edit()
     assert await get_topology(harness) == expected_topology
     assert [(await harness.get_metrics(node))[load_key] for node in (first, second)] == expected_load_counts
+
+
+async def test_a_worker_that_is_behind_runs_only_the_requests_whose_clients_still_wait(harness, collar):
+    node = harness.cluster.nodes[0]
+    token, path = harness.cluster.secrets.admin_token, f"/v1/ranches/{collar.ranch_id}"
+    refusal_key = ("cuesta_api_responses_total", "503")
+    refusal_count = (await harness.get_metrics(node)).get(refusal_key, 0)
+    for process in node.list_processes():
+        if process.pid != node.pid:
+            process.suspend()
+    try:
+        _, writer = await asyncio.open_connection(
+            *node.endpoint.listen_address.split(":"),
+            ssl=ssl.create_default_context(cadata=harness.cluster.context.identity.authority),
+        )
+        writer.write(f"GET {path} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\n\r\n".encode())
+        request = harness.http.post(f"{node.url}{path}/herds").bearer_auth(token).body_json({"id": "calves"})
+        response = asyncio.ensure_future(request.header("Attempt-Time", str(time.time())).build().send())
+        await asyncio.sleep(overload.LATE_API_REQUEST_DELAY_S)
+        writer.close()
+        await writer.wait_closed()
+        await asyncio.sleep(2 * overload.LATE_API_REQUEST_DELAY_S)
+    finally:
+        node.resume()
+    assert (await response).status == 201
+    await harness.wait_for_metric(node, refusal_key, refusal_count + 1)
 
 
 async def test_a_load_balancer_delivers_webhooks_while_the_ingress_is_down(harness, collar):

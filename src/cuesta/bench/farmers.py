@@ -4,6 +4,8 @@ It decodes only the fields that it needs. That is cheaper than the typed client,
 """
 
 import math
+import uuid
+from contextlib import suppress
 from random import Random
 from typing import TypeVar
 
@@ -11,7 +13,7 @@ import msgspec
 from msgspec import Struct
 
 from cuesta.bench.fleet import PROJECTION, Device, Fleet, Herd, SyntheticRanch
-from cuesta.client.transport import Request, Transport
+from cuesta.client.transport import ApiError, Request, Transport
 from cuesta.protocol.fence import Fence, convert_to_degrees, snap_point
 from cuesta.schema.base import MAX_PAGE_SIZE
 from cuesta.simulator.run.errors import SimulationError
@@ -54,6 +56,7 @@ class Farmers:
         self._transport = transport
         self._fleet = fleet
         self._stream = stream
+        self._unanswered_edits: dict[str, tuple[Herd, object]] = {}  # The key is the idempotency key.
 
     async def register_fleet(self) -> None:
         for ranch in self._fleet.ranches:
@@ -77,6 +80,9 @@ class Farmers:
 
     async def verify_fleet(self) -> list[str]:
         """Compare each collar with its status in the API, and describe each difference."""
+        for key in list(self._unanswered_edits):  # Only a repetition shows whether such an edit was saved.
+            with suppress(ApiError):
+                await self._send_edit(key)
         violations = []
         for ranch in self._fleet.ranches:
             statuses = await self._fetch_statuses(ranch)
@@ -92,10 +98,13 @@ class Farmers:
         path: str,
         reply_type: type[Reply],
         body: object = None,
+        idempotency_key: str | None = None,
         **query: str,
     ) -> Reply:
         content = None if body is None else msgspec.json.encode(body)
-        request = Request(method, f"/v1/ranches/{ranch.ranch_id}{path}", query, content)
+        request = Request(
+            method, f"/v1/ranches/{ranch.ranch_id}{path}", query, content, idempotency_key=idempotency_key
+        )
         return msgspec.json.decode(await self._transport.send_request(request), type=reply_type)
 
     async def _fetch_statuses(self, ranch: SyntheticRanch) -> dict[str, CollarStatus]:
@@ -127,8 +136,14 @@ class Farmers:
     async def _save_edit(self, herd: Herd) -> None:
         ring = draw_new_ring(EditWave(), herd.center, PROJECTION, self._stream)
         geometry = {"type": "Polygon", "coordinates": [list(map(convert_to_degrees, (*ring, ring[0])))]}
-        body = {"herd_id": herd.herd_id, "geometry": geometry}
-        edit = await self._call_api("POST", herd.ranch, "/edits", _SavedEdit, body)
+        key = str(uuid.uuid4())
+        self._unanswered_edits[key] = herd, {"herd_id": herd.herd_id, "geometry": geometry}
+        await self._send_edit(key)
+
+    async def _send_edit(self, key: str) -> None:
+        herd, body = self._unanswered_edits[key]
+        edit = await self._call_api("POST", herd.ranch, "/edits", _SavedEdit, body, key)
+        del self._unanswered_edits[key]
         rings = edit.geometry.coordinates
         herd.fences[edit.version] = Fence(tuple(tuple(snap_point(*c) for c in each[:-1]) for each in rings))
         herd.latest_edit_id = edit.id

@@ -38,8 +38,7 @@ FINAL_REPORT_ATTEMPTS = 30
 # This limit applies to all generators together. Opening a connection becomes slow once half of Linux's 28,000
 # ephemeral ports are in use.
 MAX_CONNECTION_COUNT = 14_000
-# An edit that is given up may have been saved, and the verification would then report its herd as wrong.
-API_RETRY_POLICY = RetryPolicy(timeout_s=600.0, wait_for_queue=True)
+API_RETRY_POLICY = RetryPolicy(wait_for_queue=True)
 
 
 @dataclass

@@ -69,6 +69,9 @@ MAX_WAITING_API_REQUESTS_PER_RANCH = 8
 # Refusing costs CPU time too, so `Retry-After` grows until refused requests return at this rate per second.
 API_RETRY_RATE = 25
 MAX_RETRY_AFTER_S = 30
+# A request that reaches its worker later is run only if its client still waits. Otherwise a backlog would
+# consist of abandoned attempts, and sustain itself through their repetitions.
+LATE_API_REQUEST_DELAY_S = 1.0
 INTERACTIVE_WORKER_COUNT = 2  # A ranch uses one interactive worker at a time.
 BULK_WORKER_NICENESS = 5
 URGENT_WORKER_NICENESS = -5  # This applies only where the system allows it, as the systemd unit does.

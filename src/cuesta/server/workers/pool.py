@@ -37,9 +37,9 @@ class _Request(NamedTuple):
     receive: Receive
     send: Send
     arrival: stalled_writes.Arrival
-    clock_offset_s: (
-        float  # This is the upper bound of the database's clock less the monotonic one, on arrival.
-    )
+    # This is the upper bound of the database's clock less the monotonic one, on arrival.
+    clock_offset_s: float
+    unread_messages: list[Message]
 
 
 class _Worker:
@@ -107,15 +107,28 @@ class _Worker:
 
     async def receive_message(self, request_id: int) -> Message:
         request = self._requests.get(request_id)
+        if request and request.unread_messages:
+            return request.unread_messages.pop(0)
         return await request.receive() if request else {"type": "http.disconnect"}
 
+    async def is_abandoned(self, request_id: int) -> bool:
+        """Return whether the request's connection is closed."""
+        if request := self._requests.get(request_id):
+            try:
+                async with asyncio.timeout(0):
+                    while (message := await request.receive())["type"] != "http.disconnect":
+                        request.unread_messages.append(message)
+            except TimeoutError:
+                return False
+        return True
+
     async def find_interruption(self, request_id: int, database_time: float) -> str | None:
-        if (request := self._requests.get(request_id)) is None:
-            return "the node is stopping"
-        lost_time_s = database_time - time.monotonic() - request.clock_offset_s
-        return await stalled_writes.find_interruption(
-            request.arrival, self._node.get_latest_pause(), lost_time_s, request.receive
-        )
+        """Return what has separated a write from its client."""
+        if request := self._requests.get(request_id):
+            lost_time_s = database_time - time.monotonic() - request.clock_offset_s
+            if stalled_writes.has_paused(request.arrival, self._node.get_latest_pause(), lost_time_s):
+                return stalled_writes.PAUSE_REASON
+        return "its connection was closed" if await self.is_abandoned(request_id) else None
 
     async def send_messages(self, request_id: int, messages: list[Message]) -> None:
         for message in messages:
@@ -140,7 +153,13 @@ class _Worker:
                 signal.raise_signal(signal.SIGTERM)
                 raise
             channel = Channel(
-                [self.receive_message, self.find_interruption, self.send_messages, self.call_live_view]
+                [
+                    self.receive_message,
+                    self.is_abandoned,
+                    self.find_interruption,
+                    self.send_messages,
+                    self.call_live_view,
+                ]
             )
             await asyncio.get_running_loop().create_unix_connection(lambda: channel, sock=connection)
             self._channel = channel
@@ -187,7 +206,7 @@ class WorkerPool:
                 ):
                     worker = self._urgent_worker if has_slot else self._select_worker(ranch_id, scope)
                     await worker.relay_request(
-                        ranch_id, scope, _Request(receive, send, arrival, clock_offset_s)
+                        ranch_id, scope, _Request(receive, send, arrival, clock_offset_s, [])
                     )
         except HttpError as error:
             self._node.metrics.api_responses.labels(error.status.value).inc()

@@ -3,14 +3,13 @@
 A request that a process reads just after a pause can have been sent at any time since the pause began.
 """
 
-import asyncio
 import time
 from contextlib import suppress
 from math import nan
 from typing import NamedTuple
 
 from starlette.datastructures import Headers
-from starlette.types import Receive, Scope
+from starlette.types import Scope
 
 from cuesta.server.membership.load_balancers import PROBE_INTERVAL_S, LoadBalancers, Stamp
 from cuesta.server.runtime.clock import MAX_SKEW_S
@@ -62,20 +61,11 @@ def _is_due_to_load(pause: Pause, node_pause: Pause) -> bool:
     return not pause.is_certain or distance_s < 2 * BACKLOG_DURATION_S
 
 
-async def find_interruption(
-    arrival: Arrival, node_pause: Pause, lost_time_s: float, receive: Receive
-) -> str | None:
-    """Return what has separated the write from its client. This discards its unread body.
+def has_paused(arrival: Arrival, node_pause: Pause, lost_time_s: float) -> bool:
+    """Return whether a pause has ended since the write was sent.
 
     `lost_time_s` is what the database's clock has gained on this node's since before `arrival`. Only that
     shows the pause of a virtual machine whose clocks stood still.
     """
     was_node_paused = node_pause.is_certain and node_pause.ended_at > arrival.read_at
-    if arrival.was_paused or was_node_paused or lost_time_s > MAX_SKEW_S:
-        return PAUSE_REASON
-    with suppress(TimeoutError):
-        async with asyncio.timeout(0):
-            while (await receive())["type"] != "http.disconnect":
-                pass
-        return "its connection was closed"
-    return None
+    return arrival.was_paused or was_node_paused or lost_time_s > MAX_SKEW_S

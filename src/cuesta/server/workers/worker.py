@@ -4,6 +4,7 @@ import asyncio
 import gc
 import os
 import socket
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
@@ -13,8 +14,14 @@ import uvloop
 from starlette.types import Message, Scope
 
 from cuesta.server.api.app import create_app
+from cuesta.server.http.asgi import send_problem
 from cuesta.server.observability.logs import logger
-from cuesta.server.overload import MAX_RELAYED_CHUNK_BYTES, WORKER_POOL_SIZE
+from cuesta.server.overload import (
+    LATE_API_REQUEST_DELAY_S,
+    MAX_RELAYED_CHUNK_BYTES,
+    WORKER_POOL_SIZE,
+    build_overload_error,
+)
 from cuesta.server.ranches.live_view import LiveView
 from cuesta.server.runtime.clock import VerifiedClock
 from cuesta.server.runtime.tasks import BackgroundTasks
@@ -97,6 +104,10 @@ class ApiWorker:
             if not has_more:
                 messages.append(message)
 
+        is_late = time.monotonic() - scope["arrival"].read_at > LATE_API_REQUEST_DELAY_S
+        if is_late and await self._channel.call("is_abandoned", request_id):
+            await send_problem(send_message, build_overload_error("the client has stopped waiting"))
+            return messages
         scope["find_interruption"] = partial(self._channel.call, "find_interruption", request_id)
         try:
             await self._app(scope, partial(self._channel.call, "receive_message", request_id), send_message)
