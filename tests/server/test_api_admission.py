@@ -1,6 +1,7 @@
 """The limit on API requests while receipts are waiting for a node."""
 
 import asyncio
+import math
 import time
 
 import pytest
@@ -15,10 +16,11 @@ class Requests:
 
     def __init__(self):
         self.late_receipt_time = time.monotonic()
+        self.overload_time = -math.inf
         self.started = []
         self.refusals = []
         self.may_finish = asyncio.Event()
-        self._admission = ApiAdmission(lambda: self.late_receipt_time)
+        self._admission = ApiAdmission(lambda: self.late_receipt_time, lambda: self.overload_time)
         self._tasks = []
 
     async def send_requests(self, count, method="GET", ranch_id="north", is_urgent=False):
@@ -32,7 +34,7 @@ class Requests:
     async def _run(self, method, ranch_id, is_urgent):
         scope = {"method": method, "path": f"/v1/ranches/{ranch_id}"}
         try:
-            async with self._admission.admit_request(ranch_id, scope, is_urgent):
+            async with self._admission.admit_request(ranch_id, scope, is_urgent, len(self.started)):
                 self.started.append((method, ranch_id))
                 await self.may_finish.wait()
         except HttpError as error:
@@ -82,3 +84,26 @@ async def test_the_limit_ends_after_the_overload_although_requests_were_just_ref
     requests.late_receipt_time -= overload.API_LIMIT_DURATION_S
     await requests.send_requests(100)
     assert len(requests.started) == 101
+
+
+async def test_a_backlog_in_an_overload_starts_a_limit_that_lasts_until_its_repetitions_end(requests):
+    requests.late_receipt_time, requests.overload_time = -math.inf, math.inf
+    await requests.send_requests(100)
+    assert len(requests.started) == overload.MAX_API_BACKLOG + 1
+    refusal_count = len(requests.refusals)
+    requests.overload_time = time.monotonic() - overload.API_LIMIT_DURATION_S
+    await requests.send_requests(10)
+    assert len(requests.refusals) > refusal_count
+    requests.overload_time -= overload.MAX_RETRY_AFTER_S
+    await requests.send_requests(100)
+    assert len(requests.started) > 100
+
+
+async def test_slow_requests_do_not_accumulate_under_the_limit(requests, monkeypatch):
+    monkeypatch.setattr(overload, "MAX_API_SLOT_TIME_S", 0)
+    requests.late_receipt_time = math.inf
+    for _ in range(20):
+        await requests.send_requests(1)
+        for _ in range(5):  # The slot is then free again.
+            await asyncio.sleep(0)
+    assert len(requests.started) == overload.MAX_SLOW_API_REQUESTS

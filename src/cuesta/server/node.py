@@ -123,7 +123,6 @@ class Node:
             self._admission.queue, self.connections.is_shedding, self._recover_from_pause
         )
         self.get_latest_pause = self._loop_monitor.get_latest_pause
-        self.api_admission = ApiAdmission(lambda: self.connections.late_receipts_reported_at)
         self.live_view = OwnerView(ownership, ranches, peers, self.get_status, self._loop_monitor, clock)
         self._coordinator = coordinator.Coordinator(database, ownership, ranches, peers, self._loop_monitor)
         self._writes = periodic_writes.PeriodicWrites(
@@ -161,6 +160,13 @@ class Node:
             self.clock,
         )
         self._counter_reads = ingestion.counter_reads
+        self.api_admission = ApiAdmission(
+            lambda: max(
+                self.connections.late_receipts_reported_at,
+                min(ingestion.deadlines.late_commit_at, self._loop_monitor.overloaded_at),
+            ),
+            lambda: self._loop_monitor.overloaded_at,
+        )
         self._router = WebhookRouter(
             ownership, ranches, ingestion, self._directory, late_reports, peers, outcomes, self._hints
         )

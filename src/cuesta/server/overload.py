@@ -64,6 +64,8 @@ LATE_RECEIPT_DELAY_S = DURABLE_QUEUE_TIMEOUT_S / 6
 API_LIMIT_DURATION_S = 2 * HEARTBEAT_INTERVAL_S  # This counts from the latest report of a late receipt.
 # The longest wait for a slot is below the load balancer's read timeout.
 MAX_API_SLOT_TIME_S = 0.05 * WEBHOOK_BUDGET_S
+MAX_API_BACKLOG = 24  # With this many requests in progress, shedding starts the limit too.
+MAX_SLOW_API_REQUESTS = 4  # While this many have outlasted their slot, further ones are refused.
 MAX_WAITING_API_REQUESTS = 16
 MAX_WAITING_API_REQUESTS_PER_RANCH = 8
 # Refusing costs CPU time too, so `Retry-After` grows until refused requests return at this rate per second.
@@ -75,6 +77,7 @@ LATE_API_REQUEST_DELAY_S = 1.0
 INTERACTIVE_WORKER_COUNT = 2  # A ranch uses one interactive worker at a time.
 BULK_WORKER_NICENESS = 5
 URGENT_WORKER_NICENESS = -5  # This applies only where the system allows it, as the systemd unit does.
+NODE_NICENESS = URGENT_WORKER_NICENESS  # Otherwise each busy worker gets as much CPU time as all webhooks.
 WORKER_POOL_SIZE = 4  # This counts database connections.
 # Further urgent requests use their ranch's ordinary worker, so that a release always finds a connection.
 MAX_URGENT_EDITS = WORKER_POOL_SIZE - 1

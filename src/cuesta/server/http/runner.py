@@ -2,8 +2,10 @@
 
 import asyncio
 import gc
+import os
 import signal
 import socket
+from contextlib import suppress
 
 import uvicorn
 import uvloop
@@ -13,6 +15,7 @@ from cuesta.server.http.app import NodeApp
 from cuesta.server.http.listening import bind_socket, configure_server, duplicate_listener
 from cuesta.server.node import Node
 from cuesta.server.observability.logs import logger
+from cuesta.server.overload import NODE_NICENESS
 from cuesta.server.runtime.garbage_collection import limit_collection_pauses
 from cuesta.server.workers.fork_server import ForkServer
 from cuesta.server.workers.pool import WorkerPool
@@ -41,6 +44,8 @@ class NodeServer(uvicorn.Server):
     def run_node(self) -> None:
         gc.freeze()  # Later collections skip the imported modules, so the workers keep sharing their pages.
         with self._fork_server.run(self._socket):
+            with suppress(PermissionError):
+                os.setpriority(os.PRIO_PROCESS, 0, NODE_NICENESS)
             uvloop.run(self._serve_node())
 
     async def _prepare_node(self) -> None:

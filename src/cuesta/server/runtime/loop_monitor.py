@@ -46,6 +46,7 @@ class LoopMonitor:
     ) -> None:
         self.is_overloaded = False  # Some of this node's webhooks are being shed.
         self.disturbed_at = -inf  # This is the time of the latest overload or pause.
+        self.overloaded_at = -inf
         self.mean_lag_s = 0.0
         self.mean_queue_length = 0.0
         self._queue = queue
@@ -68,7 +69,7 @@ class LoopMonitor:
         self.mean_queue_length += _SAMPLE_WEIGHT * (self._queue.length - self.mean_queue_length)
         self.is_overloaded = self._queue.is_shedding(now) or self._is_sender_shedding(now)
         if self.is_overloaded:
-            self.disturbed_at = now
+            self.disturbed_at = self.overloaded_at = now
         self._ticked_at = now
         self._runnable_time_s = _read_runnable_time_s()
 

@@ -42,7 +42,7 @@ class Ingestion:
         self._queue_writers = queue_writers
         self._group_runner = group_runner
         self._loop_monitor = loop_monitor
-        self._deadlines = Deadlines()
+        self.deadlines = Deadlines()
 
     def ingest_event(self, ranch_id: str, event: NetworkEvent) -> Handling:
         started_at = time.monotonic()
@@ -88,7 +88,7 @@ class Ingestion:
         commits = self._receipts.start_commits(ranch, commands) if commands else []
         writes = self._group_runner.start_writes_and_timer(ranch)
         pending = PendingOutcome(ranch, commits, writes is not None, started_at)
-        self._deadlines.add_outcome(pending)
+        self.deadlines.add_outcome(pending)
         if writes:
             writes.add_done_callback(lambda _: pending.stop_awaiting_update())
             if self._queue_writers.writer_count >= overload.MAX_AWAITED_QUEUE_UPDATES:

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from http import HTTPStatus
+from math import inf
 from typing import Any, Literal
 
 from cuesta.server.http.asgi import HttpError
@@ -61,6 +62,7 @@ class PendingOutcome:
 
 class Deadlines:
     def __init__(self) -> None:
+        self.late_commit_at = -inf  # This is the latest time at which a commit had exceeded its allowance.
         self._outcomes: list[PendingOutcome] = []
 
     def add_outcome(self, outcome: PendingOutcome) -> None:
@@ -75,6 +77,8 @@ class Deadlines:
         for outcome in outcomes:
             if now >= outcome.started_at + WRITE_ALLOWANCE_S:
                 outcome.stop_awaiting_update()
+                if not outcome.future.done():
+                    self.late_commit_at = now
             if now >= outcome.started_at + _COMMIT_TIMEOUT_S:
                 outcome.resolve()
             elif not outcome.future.done():

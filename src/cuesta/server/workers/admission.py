@@ -1,8 +1,8 @@
-"""Limits the API's share of the CPUs while receipts are waiting for this node.
+"""Limits the API's share of the CPUs in an overload, and until the requests that it delayed are served.
 
 Every request in progress competes with the node through a worker and a database session, and requests
-multiply as they slow down. The limit does not apply while only reports are shed: clients repeat a refused
-request, so refusals would prolong the overload (journal/ingress.md).
+multiply as they slow down. A timeout costs a TLS handshake, so a prompt refusal is far cheaper
+(journal/overload-on-few-cores.md).
 """
 
 import asyncio
@@ -22,7 +22,9 @@ class _RequestSlot:
     """Runs one request at a time. A slow one gives up the slot, since it may wait for a lock or a client."""
 
     def __init__(self) -> None:
+        self.refused_at = -math.inf
         self._lock = asyncio.Lock()
+        self._running_count = 0
         self._waiting_counts: Counter[str] = Counter()  # The key is the ranch id.
         self._retries_end_at = 0.0  # At `API_RETRY_RATE`, all refused requests have returned by then.
 
@@ -36,16 +38,20 @@ class _RequestSlot:
             self._waiting_counts -= Counter([ranch_id])
         holding = asyncio.create_task(asyncio.sleep(overload.MAX_API_SLOT_TIME_S))
         holding.add_done_callback(lambda _: self._lock.release())
+        self._running_count += 1
         try:
             yield
         finally:
+            self._running_count -= 1
             holding.cancel()
 
     def _check_capacity(self, ranch_id: str) -> None:
         if (
-            self._waiting_counts.total() >= overload.MAX_WAITING_API_REQUESTS
+            self._running_count >= overload.MAX_SLOW_API_REQUESTS
+            or self._waiting_counts.total() >= overload.MAX_WAITING_API_REQUESTS
             or self._waiting_counts[ranch_id] >= overload.MAX_WAITING_API_REQUESTS_PER_RANCH
         ):
+            self.refused_at = time.monotonic()
             error = overload.build_overload_error("the node is overloaded, and has not run this request")
             error.headers = [(b"retry-after", b"%d" % self._draw_retry_delay_s())]
             raise error
@@ -59,18 +65,35 @@ class _RequestSlot:
 
 
 class ApiAdmission:
-    """`get_late_receipt_time` returns the latest monotonic time at which receipts were late."""
+    """The functions return the latest monotonic time of late receipts, and of shed webhooks."""
 
-    def __init__(self, get_late_receipt_time: Callable[[], float]) -> None:
+    def __init__(
+        self,
+        get_late_receipt_time: Callable[[], float],
+        get_overload_time: Callable[[], float],
+    ) -> None:
         self._get_late_receipt_time = get_late_receipt_time
+        self._get_overload_time = get_overload_time
         self._read_slot = _RequestSlot()
         self._write_slot = _RequestSlot()
 
     def admit_request(
-        self, ranch_id: str, scope: Scope, is_urgent: bool
+        self, ranch_id: str, scope: Scope, is_urgent: bool, running_count: int
     ) -> AbstractAsyncContextManager[None]:
-        """Entering the result waits for the request's turn, or raises HttpError."""
-        is_limited = time.monotonic() < self._get_late_receipt_time() + overload.API_LIMIT_DURATION_S
-        if is_urgent or not is_limited or not scope["path"].startswith("/v1/"):
+        """Entering the result waits for the request's turn, or raises HttpError.
+
+        `running_count` is the number of requests in the interactive workers.
+        """
+        if is_urgent or not self._is_limited(running_count) or not scope["path"].startswith("/v1/"):
             return nullcontext()
         return (self._read_slot if scope["method"] in ("GET", "HEAD") else self._write_slot).acquire(ranch_id)
+
+    def _is_limited(self, running_count: int) -> bool:
+        now = time.monotonic()
+        since = now - overload.API_LIMIT_DURATION_S
+        if self._get_late_receipt_time() > since:
+            return True
+        overloaded_at = self._get_overload_time()
+        refused_at = max(self._read_slot.refused_at, self._write_slot.refused_at)
+        expects_repetitions = min(overloaded_at, refused_at) > now - overload.MAX_RETRY_AFTER_S
+        return expects_repetitions or (overloaded_at > since and running_count >= overload.MAX_API_BACKLOG)

@@ -198,7 +198,8 @@ class WorkerPool:
                 scope, self._node.get_latest_pause(), self._node.load_balancers
             )
             is_urgent, receive = await detect_urgency(scope, receive)
-            async with self._node.api_admission.admit_request(ranch_id, scope, is_urgent):
+            running_count = sum(each.request_counts.total() for each in self._interactive_workers)
+            async with self._node.api_admission.admit_request(ranch_id, scope, is_urgent, running_count):
                 with (
                     self._urgent_slots.try_acquire(ranch_id, scope)
                     if is_urgent
