@@ -71,3 +71,17 @@ async def test_delayed_enqueues_reach_rx2_on_an_accelerated_clock(tmp_path):
     assert_success(await run_scenario("small", tmp_path, [*overrides, "radio.max_downlinks_per_minute=0"]))
     logs = [event for event in read_history(tmp_path / HISTORY_FILENAME) if isinstance(event, GatewayLog)]
     assert fmean(frame.frequency_hz == EU868.rx2_frequency_hz for log in logs for frame in log.frames) > 0.2
+
+
+async def test_statistics_free_the_airtime_that_is_assumed_for_the_devices_of_another_tenant(tmp_path):
+    overrides = [
+        "faults=[]",
+        "backend.node_count=1",
+        "fleet.collar_count=3",
+        "fleet.unregistered_devices_per_ranch=10",
+        *(f"fleet.{key}=1" for key in ("ranch_count", "gateway_count", "ranches_per_cell")),
+        "network_server.has_other_tenant=true",
+        "max_duration_s=172800",  # A node reads statistics in real time, however fast the simulation runs.
+        "edits.start_s=3000",
+    ]
+    assert_success(await run_scenario("shared_duty_cycle", tmp_path, overrides))
