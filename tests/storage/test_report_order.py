@@ -3,7 +3,8 @@
 import pytest
 from msgspec import structs
 
-from cuesta.protocol.report import TelemetrySection, decode_report, encode_report
+from cuesta.protocol.report import NO_RECEIPT, Report, TelemetrySection, decode_report, encode_report
+from cuesta.protocol.tags import ReceiptKind
 from tests.storage.test_observations import CollarDriver
 from tests.support.fences import create_paddock
 from tests.support.storage import COW_1
@@ -112,3 +113,18 @@ async def test_the_reports_since_a_crash_explain_a_gap_in_an_escape(collar):
     collar.build_uplink("escaped", after_s=270)
     await collar.send_reports("escaped", after_s=300)
     assert await collar.get_escape_state() == ("escaped", 1)
+
+
+@pytest.mark.parametrize(("after_s", "expected_status"), [(30, "pending"), (600, "stored")])
+async def test_a_small_report_without_a_stored_move_shows_a_loss_only_before_its_time(
+    collar, after_s, expected_status
+):
+    ranch = collar.ranch
+    await ranch.save([COW_1], create_paddock(2), activate_at=int(ranch.now) + 600)
+    await ranch.acknowledge(COW_1, kind=ReceiptKind.STORED, received_at=ranch.now)
+    uplink = collar.build_uplink()
+    report = Report(active=decode_report(uplink.payload).active)
+    await collar.deliver_uplink(structs.replace(uplink, payload=encode_report(report)))
+    uplink = collar.build_uplink(after_s=after_s)
+    await collar.deliver_uplink(structs.replace(uplink, payload=encode_report(Report(stored=NO_RECEIPT))))
+    assert (await collar.get_status()).status == expected_status

@@ -54,7 +54,13 @@ FACT_COLUMNS = f"""
         AND reported_stored_version IS NOT NULL THEN reported_at > (
             SELECT received_at FROM receipts r
             WHERE r.dev_eui = c.dev_eui AND r.version = c.stored_version AND kind = 'stored'
-        )
+        ) AND (
+            -- A later small report also lacks a move that the collar has activated since.
+            stored_reported_at > reported_at AND EXISTS (
+                SELECT FROM find_assignment(c.dev_eui, c.stored_version) v
+                WHERE v.activate_at <= stored_reported_at
+            )
+        ) IS NOT TRUE
     END IS TRUE AS has_lost_stored_move
 """
 FACT_NAMES = ", ".join(CollarFacts._fields)
