@@ -175,7 +175,9 @@ class Faults:
         for ranch in world.ranches:
             await check_ranch(world, ranch)
             versions |= {name: each["desired_version"] for name, each in ranch.collars.items()}
-        self._backups.insert(0, (path, states, versions, set(world.ahead_names)))
+        # The backup includes what a farmer has chosen for a collar since the previous restore.
+        untold_names = world.ahead_names - world.warned_names - world.replanned_names
+        self._backups.insert(0, (path, states, versions, untold_names))
 
     async def restore_backup(self, step):
         if not self._backups:

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import typer
 
-from tests.restores.sequences import run_seeds
+from tests.restores.sequences import replay_steps, run_seeds
 
 
 def run_sequences(
@@ -20,8 +20,14 @@ def run_sequences(
     process_count: int = 1,
     duration_s: float = inf,
     minimization_timeout_s: float = 60,
+    replay: Path | None = None,
 ):
-    """Run one sequence for each seed, and start none after `duration_s`. A seed repeats exactly."""
+    """Run one sequence for each seed, and start none after `duration_s`. Or `replay` a failure."""
+    if replay:
+        with tempfile.TemporaryDirectory() as directory:
+            result = asyncio.run(replay_steps(Path(directory), replay.read_text(), minimization_timeout_s))
+        print(result.format_failure() if result.error else "The sequence passes.")
+        raise typer.Exit(bool(result.error))
 
     async def run_on_backend():
         with tempfile.TemporaryDirectory() as directory:

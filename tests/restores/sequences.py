@@ -144,11 +144,27 @@ async def _run_with_operator(method, sequence, *arguments):
         return result
 
 
-async def run_seeds(directory, seeds, step_count, minimization_timeout_s=0):
-    """Print each failure, and return the counts of steps and failures."""
+@contextlib.asynccontextmanager
+async def _start_backend_with_operator(directory):
     async with start_backend(directory) as backend:
         run_method = backend._run_on_new_database
         backend._run_on_new_database = lambda method, *arguments: run_method(
             partial(_run_with_operator, method), *arguments
         )
+        yield backend
+
+
+async def run_seeds(directory, seeds, step_count, minimization_timeout_s=0):
+    """Print each failure, and return the counts of steps and failures."""
+    async with _start_backend_with_operator(directory) as backend:
         return await backend.run_seeds(seeds, step_count, minimization_timeout_s, AccessStepGenerator)
+
+
+async def replay_steps(directory, text, minimization_timeout_s=0):
+    """Run the steps that a failure has printed."""
+    decoder = msgspec.json.Decoder(steps.Step | ChangeAccess | Restore)
+    async with _start_backend_with_operator(directory) as backend:
+        result = await backend.run_steps(
+            [decoder.decode(line) for line in text.splitlines() if line.startswith("{")]
+        )
+        return await backend.minimize_failure(result, minimization_timeout_s) if result.error else result
