@@ -24,6 +24,9 @@ A rewind would be wrong, because `pg_rewind` assumes equal WAL up to the fork of
 The first draft compared the bytes before a standby's replayed position. After a switch of segments, that position can lie in pages
 that were never received, so a healthy primary would have been replaced. It also trusted a standby of an earlier timeline.
 
+The resumed primary would also upload its own version of a segment over the archived one. An upload therefore no longer replaces a
+segment, unless another promotion has since taken the same timeline.
+
 ## Cost and limits
 
 A standby reconnects up to 0.5 s later, or about 4 s if the other one does not answer, and only while the primary's maintenance

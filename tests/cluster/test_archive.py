@@ -29,6 +29,7 @@ from cuesta.deploy.archive.wal import (
     build_restore_command,
     download_wal_file,
     limit_pending_segments,
+    upload_wal_file,
 )
 from cuesta.deploy.credentials import Secrets
 from cuesta.deploy.errors import ClusterError
@@ -141,6 +142,23 @@ def test_partial_segment_is_used_only_without_the_complete_one(bucket, tmp_path)
         bucket.upload_stream(f"{format_stem(number)}.partial", BytesIO(b"partial"))
     download_wal_file(bucket, format_segment(1), tmp_path)
     assert [path.read_bytes() for path in sorted(tmp_path.iterdir())] == [b"complete", b"partial"]
+
+
+def test_segment_is_replaced_only_after_another_promotion_to_its_timeline(bucket, tmp_path):
+    def upload_file(name, content):
+        (path := tmp_path / "pg_wal" / name).write_bytes(content)
+        upload_wal_file(bucket, path)
+        download_wal_file(bucket, name, tmp_path)
+        return (tmp_path / name).read_bytes()
+
+    for name in ("global", "pg_wal"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "global/pg_control").write_bytes(bytes(8))
+    segment = format_segment(1, timeline=2)
+    for content in (b"original", b"after a rollback"):
+        assert upload_file(segment, content) == b"original"
+    upload_file("00000002.history", b"")
+    assert upload_file(segment, b"of the successor") == b"of the successor"
 
 
 def test_failed_upload_is_reported():

@@ -87,8 +87,23 @@ def _read_system_id(bucket: Bucket) -> int | None:
 
 def upload_wal_file(bucket: Bucket, path: Path) -> None:
     claim_archive(bucket, *_SYSTEM_ID.unpack_from((path.parent.parent / "global/pg_control").read_bytes()))
+    if _SEGMENT_PATTERN.fullmatch(path.name) and _is_archived(bucket, path.name):
+        return  # A primary that has resumed from a snapshot writes other records under the same name.
     # The file is read first, because a failed read must not replace another host's upload with a part of it.
     bucket.upload_stream(_get_directory(path.name) + path.name, BytesIO(path.read_bytes()))
+
+
+def _is_archived(bucket: Bucket, segment_name: str) -> bool:
+    """A segment that is older than its history file can be of a failed promotion to the same timeline."""
+    upload_times = bucket.list_objects(
+        _get_directory(segment_name) + segment_name + ENCRYPTED_SUFFIX
+    ).values()
+    return bool(upload_times) and all(
+        uploaded_at < min(upload_times)
+        for uploaded_at in bucket.list_objects(
+            f"{WAL_PREFIX}{get_timeline(segment_name):08X}.history"
+        ).values()
+    )
 
 
 def download_wal_file(bucket: Bucket, file_name: str, spool_directory: Path) -> bool:
