@@ -64,6 +64,7 @@ LATE_RECEIPT_DELAY_S = DURABLE_QUEUE_TIMEOUT_S / 6
 API_LIMIT_DURATION_S = 2 * HEARTBEAT_INTERVAL_S  # This counts from the latest report of a late receipt.
 # The longest wait for a slot is below the load balancer's read timeout.
 MAX_API_SLOT_TIME_S = 0.05 * WEBHOOK_BUDGET_S
+API_SLOT_IDLE_RATIO = 4  # Within that time, a slot stays unused for this multiple of each request.
 MAX_API_BACKLOG = 24  # With this many requests in progress, shedding starts the limit too.
 MAX_SLOW_API_REQUESTS = 4  # While this many have outlasted their slot, further ones are refused.
 MAX_WAITING_API_REQUESTS = 16

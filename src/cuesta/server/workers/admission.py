@@ -39,11 +39,13 @@ class _RequestSlot:
         holding = asyncio.create_task(asyncio.sleep(overload.MAX_API_SLOT_TIME_S))
         holding.add_done_callback(lambda _: self._lock.release())
         self._running_count += 1
+        started_at = time.monotonic()
         try:
             yield
         finally:
             self._running_count -= 1
-            holding.cancel()
+            idle_time_s = overload.API_SLOT_IDLE_RATIO * (time.monotonic() - started_at)
+            asyncio.get_running_loop().call_later(idle_time_s, holding.cancel)
 
     def _check_capacity(self, ranch_id: str) -> None:
         if (
