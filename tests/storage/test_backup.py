@@ -127,12 +127,20 @@ async def test_second_restore_continues_above_the_versions_of_its_backup(
     assert await ranch.list_pending(BULL_1) == [(edit.version, FENCE_B)]
 
 
+WITHOUT_RECORD = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Without its record, a restore cannot know of an earlier one."
+)
+
+
+@pytest.mark.parametrize("loses_record", [False, pytest.param(True, marks=WITHOUT_RECORD)])
 async def test_second_restore_continues_above_the_versions_of_a_lost_database(
-    open_database, create_database, ranch, backup_path
+    open_database, create_database, ranch, backup_path, loses_record
 ):
     await restore_backup(ranch.database, backup_path, replace=True, fleet_key=FLEET_KEY)
     # The ceiling needs 400 s to pass these versions.
     moves = [await ranch.save("cows", FENCE_C, activate_at=START + hour * HOUR) for hour in range(1, 101)]
+    if loses_record:
+        next(backup_path.parent.glob("cuesta-restored-*")).unlink()
     ranch = RanchDriver(open_database(create_database()), ranch.id)
     await restore_backup(ranch.database, backup_path, replace=False, fleet_key=FLEET_KEY)
     edit = await ranch.save("cows", FENCE_B)
