@@ -19,9 +19,15 @@ from cuesta.cluster.network.ports import PortAllocator
 from cuesta.deploy.credentials import TlsIdentity
 from cuesta.deploy.encryption import derive_recovery_key
 from cuesta.deploy.errors import ClusterError
-from cuesta.deploy.files import read_environment, read_state, write_service_files
+from cuesta.deploy.files import read_environment, read_state, write_private_file, write_service_files
+from cuesta.deploy.hosts import layout
 from cuesta.deploy.hosts.checks import list_load_balancer_problems, list_untested_packages
-from cuesta.deploy.hosts.installation import HOST_LINE_PATTERN, remove_other_releases, validate_host_directory
+from cuesta.deploy.hosts.installation import (
+    HOST_LINE_PATTERN,
+    list_stopped_units,
+    remove_other_releases,
+    validate_host_directory,
+)
 from cuesta.deploy.hosts.rendering import remove_added_host, write_deployment
 from cuesta.deploy.hosts.rotation import advance_rotation
 from cuesta.deploy.process import Command, run_command
@@ -277,3 +283,19 @@ def test_fleet_key_of_the_settings_encrypts_the_archive(tmp_path):
         ClusterError, match="not an address of this host"
     ):  # This check follows that of the key.
         validate_host_directory(directory, root=installed)
+
+
+def test_second_render_keeps_the_https_port(tmp_path):
+    render_configuration(HOSTS, tmp_path, 8443)
+    expected_files = read_files(tmp_path)
+    render_configuration(HOSTS, tmp_path)
+    assert read_files(tmp_path) == expected_files
+
+
+def test_stopped_maintenance_service_is_reported(tmp_path, monkeypatch):
+    [directory, *_] = write_deployment(HOSTS, tmp_path, 443)
+    write_private_file(tmp_path / "systemctl", '#!/bin/sh\n[ "$*" != "is-active cuesta-maintenance" ]')
+    monkeypatch.setenv("PATH", str(tmp_path))
+    manifest = read_state(layout.rebase_path(directory, layout.MANIFEST_PATH), layout.HostManifest)
+    [problem] = list_stopped_units(manifest)
+    assert problem.startswith("cuesta-maintenance is not running")

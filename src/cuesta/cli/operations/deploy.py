@@ -44,7 +44,10 @@ def render_configuration(
         typer.Argument(help="Private IPv4 addresses: the three database hosts, then backend hosts to add."),
     ],
     output_directory: _OutputOption,
-    https_port: Annotated[int, typer.Option(min=1, max=65535, help="The public port of each host.")] = 443,
+    https_port: Annotated[
+        int | None,
+        typer.Option(min=1, max=65535, help="The public port of each host. Default: as before, or 443."),
+    ] = None,
 ) -> None:
     """Write the configuration files and systemd units of each host."""
     settings = _read_valid_settings(output_directory / SETTINGS_FILE)

@@ -16,7 +16,7 @@ from cuesta.deploy.credentials import TlsIdentity
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import read_environment, read_state
 from cuesta.deploy.hosts import checks, layout
-from cuesta.deploy.hosts.installation import run_program
+from cuesta.deploy.hosts.installation import list_stopped_units, run_program
 from cuesta.deploy.hosts.units import INGRESS_ADDRESS
 from cuesta.deploy.probes import PROBE_TIMEOUT_S, create_client, fetch_json
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
@@ -52,6 +52,7 @@ async def run_checks() -> dict[str, list[str]]:
         clocks.append("this host's clock is not synchronized; run an NTP client")
     return {
         "versions": checks.list_untested_packages() + versions,
+        "services": list_stopped_units(manifest),
         "clocks": clocks,
         "replication": replication,
         "nodes": nodes,

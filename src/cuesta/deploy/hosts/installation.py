@@ -181,6 +181,17 @@ def _restart_if_changed(name: str, account: str, report: Callable[[str], None]) 
     return is_changed
 
 
+def list_stopped_units(manifest: HostManifest) -> list[str]:
+    """No other check shows a stopped maintenance service, without which no standby can reconnect."""
+    problems = []
+    for name in manifest.unit_accounts:
+        try:
+            run_program("systemctl", "is-active", f"cuesta-{name}")
+        except ClusterError:
+            problems.append(f"cuesta-{name} is not running on this host; see journalctl -u cuesta-{name}")
+    return problems
+
+
 def _verify_running(units: list[str]) -> None:
     time.sleep(STARTUP_OBSERVATION_S)
     for unit in units:

@@ -1,6 +1,7 @@
 """Writes one directory per host, laid out like the host's root directory."""
 
 import ipaddress
+import re
 import shutil
 from collections.abc import Sequence
 from importlib.metadata import version
@@ -38,11 +39,12 @@ OPERATOR_FILES = {
 }
 
 
-def write_deployment(hosts: Sequence[str], output_directory: Path, https_port: int) -> list[Path]:
+def write_deployment(hosts: Sequence[str], output_directory: Path, https_port: int | None) -> list[Path]:
     """Write a directory for each host and one for the network server's host, and return them.
 
     The first three of `hosts` run the database. Further ones are added to those of earlier calls.
     """
+    https_port = https_port or _read_rendered_port(output_directory)
     _validate_options(hosts, https_port)
     archive_url = _read_archive_url(output_directory / ARCHIVE_FILE)
     output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -96,6 +98,14 @@ def remove_added_host(host: str, output_directory: Path) -> None:
         )
     write_state(output_directory / HOSTS_FILE, [each for each in hosts if each != host])
     shutil.rmtree(output_directory / host, ignore_errors=True)
+
+
+def _read_rendered_port(output_directory: Path) -> int:
+    """Return the previous rendering's public port, or 443. Earlier releases wrote it only to nginx.conf."""
+    for path in output_directory.glob(f"*{layout.CONFIG_ROOT}/nginx/nginx.conf"):
+        if match := re.search(r"listen (\d+) .*ssl", path.read_text()):
+            return int(match[1])
+    return 443
 
 
 def _validate_options(hosts: Sequence[str], https_port: int) -> None:
