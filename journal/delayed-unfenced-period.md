@@ -8,7 +8,8 @@
 the start of that version's period, or adds a period that lasts until the latest contact. Keeping every contact was rejected, because it helps no overtaken
 report and gives a walk the times of its webhooks.
 
-**Cost.** At most one more commit for each collar and version, only for late webhooks. An added period can end later than the walk did. A walk that is over
+**Cost.** At most one more commit for each collar and version, only for late webhooks. An added period can end later than the walk did, so such
+periods have `is_uncertain`. A reviewer showed that the first fix stated them as certain, and let a slow clock start them before their edit. A walk that is over
 when its reports arrive raises no `animal_unfenced`, and a report that is over an hour late adds no period.
 
 **Test.** `test_delayed_reports_of_a_walk_give_its_unfenced_period`.

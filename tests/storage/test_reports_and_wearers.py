@@ -13,6 +13,15 @@ from tests.support.fences import CENTER, create_paddock
 from tests.support.storage import COW_1, RanchDriver
 
 
+async def start_reused_collar(ranch, clock_error_s=0):
+    collar = await start_collar(ranch, clock_error_s)
+    await ranch.run(retire_collar, COW_1)
+    await ranch.save("cows", create_paddock(5))
+    await ranch.register(cows=[COW_1])
+    await collar.start_node()
+    return collar
+
+
 async def test_a_retired_collar_that_its_owner_still_serves_raises_no_escape(ranch):
     collar = await start_collar(ranch)
     await ranch.run(retire_collar, COW_1)
@@ -26,11 +35,7 @@ async def test_a_retired_collar_that_its_owner_still_serves_raises_no_escape(ran
 async def test_a_reused_collar_raises_no_escape_for_being_carried_to_its_new_animal(
     ranch, inside_count, position, expected_count
 ):
-    collar = await start_collar(ranch)
-    await ranch.run(retire_collar, COW_1)
-    await ranch.save("cows", create_paddock(5))
-    await ranch.register(cows=[COW_1])
-    await collar.start_node()
+    collar = await start_reused_collar(ranch)
     await collar.send_reports(count=inside_count)
     await collar.send_reports("escaped", count=2, position=position)
     assert len(await list_escapes(collar)) == expected_count
@@ -66,3 +71,28 @@ async def test_delayed_reports_of_a_walk_give_its_unfenced_period(ranch, arrival
         await collar.deliver_uplink(uplinks[index])
     [period] = await collar.list_incidents()
     assert period[1:4] == ("unfenced", uplinks[0].received_at, pytest.approx(ranch.now, abs=0.001))
+    assert period.is_uncertain
+
+
+async def test_a_slow_clock_starts_no_walk_before_its_edit(ranch):
+    collar = await start_collar(ranch, clock_error_s=-600)
+    await collar.confirm_fence()
+    await collar.send_reports("not_entered")
+    [period] = await collar.list_incidents()
+    assert period.started_at == ranch.now
+
+
+async def test_a_slow_clock_only_delays_the_position_of_a_reused_collar(ranch):
+    collar = await start_reused_collar(ranch, clock_error_s=-600)
+    await collar.send_reports(count=3, after_s=300)
+    assert (await collar.get_status()).position is not None
+
+
+async def test_a_repeated_report_from_the_former_fence_raises_no_escape(ranch):
+    collar = await start_reused_collar(ranch)
+    [uplink] = await collar.send_reports("escaped", position=CENTER)
+    await collar.confirm_fence()
+    await collar.send_reports("escaped")
+    await collar.send_reports()
+    await collar.deliver_uplink(uplink)
+    assert [each.version for each in await list_escapes(collar)] == [collar.version]

@@ -79,7 +79,9 @@ _UPSERT_CONTACTS = f"""
             END,
             longitude = CASE WHEN {_HAS_NEW_POSITION} THEN excluded.longitude ELSE stored.longitude END,
             latitude = CASE WHEN {_HAS_NEW_POSITION} THEN excluded.latitude ELSE stored.latitude END,
-            position_at = greatest(excluded.position_at, stored.position_at),
+            position_at = CASE
+                WHEN {_HAS_NEW_POSITION} THEN excluded.position_at ELSE stored.position_at
+            END,
             uplink_order = excluded.uplink_order,
             uplink_fingerprint = excluded.uplink_fingerprint,
             -- Another version starts another walk, even if no saved report has ended the previous one.

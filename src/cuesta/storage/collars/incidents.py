@@ -48,16 +48,21 @@ _RECORD_DELAYED_PERIODS = """
         WHERE NOT EXISTS (
             SELECT FROM incidents WHERE dev_eui = r.dev_eui AND kind = 'unfenced'
                 AND r.started_at BETWEEN started_at AND ended_at
+        ) AND NOT EXISTS (  -- Such a time is from a slow clock.
+            SELECT FROM find_assignment(r.dev_eui, r.version) v
+            WHERE r.started_at < greatest(v.assigned_at, v.activate_at)
         ) ORDER BY dev_eui, version, started_at
     ), extended AS (
-        UPDATE incidents i SET (started_at, position) = (r.started_at, r.position) FROM uncovered r
+        UPDATE incidents i
+        SET (started_at, position, is_uncertain) = (r.started_at, coalesce(r.position, i.position), true)
+        FROM uncovered r
         WHERE i.incident_id = (
             SELECT incident_id FROM incidents WHERE (dev_eui, version) = (r.dev_eui, r.version)
                 AND kind = 'unfenced' AND ended_at > r.started_at ORDER BY started_at LIMIT 1
         ) RETURNING i.dev_eui, i.version
     )
-    INSERT INTO incidents (dev_eui, kind, started_at, ended_at, version, position)
-    SELECT dev_eui, 'unfenced', started_at, greatest(started_at, seen_at), version, position
+    INSERT INTO incidents (dev_eui, kind, started_at, ended_at, version, position, is_uncertain)
+    SELECT dev_eui, 'unfenced', started_at, greatest(started_at, seen_at), version, position, true
     FROM uncovered JOIN contacts USING (dev_eui) WHERE (dev_eui, version) NOT IN (TABLE extended)
 """
 

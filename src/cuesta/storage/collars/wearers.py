@@ -13,9 +13,10 @@ from cuesta.storage.ranches.event_log import NewEvent
 
 # A reuse erases the contact's containment, so a stored one is that of the present animal.
 _SELECT_WEARERS = f"""
-    SELECT dev_eui, ranch_id, retired_at, reuse.*, EXISTS (
-        SELECT FROM contacts WHERE dev_eui = c.dev_eui AND containment >= {Containment.CONTAINED}
-    ) AS has_entered
+    SELECT dev_eui, ranch_id, retired_at, reuse.*, (
+        SELECT reported_version FROM contacts
+        WHERE dev_eui = c.dev_eui AND containment >= {Containment.CONTAINED}
+    ) AS entered_version
     FROM collars c LEFT JOIN LATERAL (
         SELECT p.started_at, p.first_version, former.ranch_id AS former_ranch_id, former.ended_at
         FROM periods p JOIN periods former ON (former.dev_eui, former.index) = (p.dev_eui, p.index - 1)
@@ -72,8 +73,9 @@ def _is_own(
         return row["first_version"] > 0 or bool(escaped.reported_at >= row["started_at"])
     if escaped.reported_at < row["started_at"]:
         return False
-    has_entered = row["has_entered"] or any(
-        each.is_inside and each.reported_at >= row["started_at"] for each in reports
+    has_entered = row["entered_version"] == escaped.version or any(
+        each.is_inside and each.version == escaped.version and each.reported_at >= row["started_at"]
+        for each in reports
     )
     # The collar was carried out of its former fence only if it is now inside the animal's own one.
     return has_entered or not (escaped.position and own_fence.rings and own_fence.contains(escaped.position))
