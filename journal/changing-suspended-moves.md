@@ -24,6 +24,9 @@ them. So a plan keeps those that it repeats in `suspended_moves`.
 The new test also showed that a herd's `suspended_moves` never had its pens. They were computed before the cohorts had
 their collars.
 
+A release that is undone and then restored leaves a second patch with the same moves. The model-based test (seed
+46000010) showed that its undo needs the same rule, and it had still reverted a rejoin.
+
 ## Cost
 
 Loading the plans of a released herd takes one more query. A suspended move still cannot get another time: an edit's time

@@ -32,7 +32,7 @@ and regroups collars twice as often during a release or a handover, and also dra
 
 ## What the extended test found
 
-Of the first 340 fresh sequences on a large machine, 11 failed. Each is now in `tests/model/sequences`.
+Of the first 340 fresh sequences on a large machine, 11 failed.
 
 | Seeds | Cause | Change |
 |---|---|---|

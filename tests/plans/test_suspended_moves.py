@@ -57,3 +57,13 @@ async def test_plan_keeps_the_suspended_moves_that_it_lists(farmer):
     await farmer.send("PUT", PLAN_PATH, plan, refusal="stale_version")
     await farmer.post("/release/undo")
     assert await farmer.get_herd_plan() == ["A", "C"]
+
+
+async def test_undo_of_a_restored_release_reverts_no_rejoin(farmer, collars):
+    await farmer.move("Pen", collars[:2])
+    await farmer.post("/release")
+    undo = await farmer.post("/release/undo")
+    restoration = await farmer.post(f"/changes/{undo['changes']['id']}/undo")
+    await farmer.post("/rejoin", {"dev_euis": collars[:1]})
+    await farmer.post(f"/changes/{restoration['changes']['id']}/undo")
+    assert await farmer.deliver() == ["A", "Pen", "A"]

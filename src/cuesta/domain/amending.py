@@ -84,7 +84,7 @@ def revert_change(
                 keys = part.suspended_keys & _list_keys(suspended.removed_moves)
                 herds[key] = structs.replace(part, removed_moves=_remove_keys(herds[key].removed_moves, keys))
     collars = []
-    for dev_euis, part in patch.collars:
+    for dev_euis, part in _omit_dropped_pens(state, patch).collars:
         remaining = dev_euis
         for cohort in state.partition_cohorts(dev_euis)[0] if part.suspended_keys else ():
             for release_id in release_ids[cohort.herd_key][:1]:
@@ -100,6 +100,29 @@ def is_revertible(state: PlanState, patch: Patch) -> bool:
     return (reverted.herds, reverted.release_patches) != (state.herds, state.release_patches) or any(
         cohort.individual_moves != state.get_origin(cohort).individual_moves for cohort in reverted.cohorts
     )
+
+
+def _omit_dropped_pens(state: PlanState, patch: Patch) -> Patch:
+    """If `patch` brought a release back, it has its own copy of the pens that were suspended then."""
+    listed = frozenset[str]().union(*(dev_euis for dev_euis, _ in patch.collars))
+    for cohort in state.partition_cohorts(listed)[0] if state.release_patches else ():
+        herd = state.get_herd_of(cohort)
+        added_keys = patch.herds[herd.key].added_keys if herd.key in patch.herds else frozenset()
+        releases = [move for move in herd.moves if move.release_id and move.key in added_keys]
+        if releases and all(move.release_id in state.release_patches for move in releases):
+            for dev_eui in cohort.dev_euis:
+                suspended_keys = {key for _, _, key in state.list_suspended_keys({dev_eui})}
+                moves = (
+                    move
+                    for members, part in patch.collars
+                    if dev_eui in members
+                    for move in part.removed_moves
+                )
+                if keys := {move.key for move in moves if move.key < releases[-1].key} - suspended_keys:
+                    patch = amend_individual_moves(
+                        patch, frozenset([dev_eui]), partial(_remove_keys, keys=keys)
+                    )
+    return patch
 
 
 def _list_active_releases(state: PlanState) -> Mapping[str, list[str]]:
