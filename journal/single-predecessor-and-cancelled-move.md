@@ -14,9 +14,9 @@ stored move has a receipt too, even if it was replaced before its time.
 A fence that the collar had only as a stored move, and whose time was still to come at the confirmation of a later
 version, is named last.
 
-One case has no fix. A collar stores B, is unheard past B's time, and then confirms C with one open fence and no position.
-Its animal has stayed in A in one history and walked into B in another, and the webhooks are the same. If the next fence
-joins A and B but not C, either choice is wrong in one of them. The operation warns of an unfenced walk in both.
+One case remains, as an expected failure: the replacement arrives before the stored move's time, and its receipt after
+it. That first looked undecidable, but a collar that had activated the move would usually have confirmed it. The collar's
+record does not say which kind of receipt a fence has. The operation warns of an unfenced walk.
 
 ## Test
 

@@ -126,3 +126,10 @@ async def test_plan_rotate_keeps_suspended_moves_and_plan_stop_drops_them(run_as
     for command, is_suspended in [(ROTATE, True), ("plan stop heifers", False)]:
         await run_as_farmer(command)
         assert ("Suspended by" in await run_as_farmer("plan show heifers")) == is_suspended
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A suspended move cannot get another time.")
+async def test_suspended_moves_can_be_postponed(run_as_farmer, ranch):
+    await run_as_farmer(ROTATE)
+    await ranch.send_request("POST", "/release")
+    await run_as_farmer("plan postpone heifers")

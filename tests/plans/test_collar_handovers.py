@@ -14,6 +14,7 @@ from cuesta.schema.proof import Statement
 from cuesta.storage.collars.claims import record_claims
 from cuesta.storage.plans.holdings import fetch_holdings
 from cuesta.storage.ranches.transactions import read_ranch
+from tests.reproductions.support.violations import IS_CONTROL, ViolationError, mark_open_bug
 from tests.support.api import FLEET_KEY, HERD_ID
 from tests.support.live_herd import CENTERS, FENCES, create_live_herd
 
@@ -313,3 +314,22 @@ async def test_released_firmware_hands_over_from_the_open_fence_instead_of_a_can
             await herd.farmer.move(paddock, day=day, scheduled_moves="cancel")
             await herd.deliver(herd.collars[:1], round_count=6)
             assert herd.list_enforced()[0] == expected
+
+
+@mark_open_bug()
+async def test_released_firmware_gets_a_handover_if_a_receipt_follows_a_cancelled_moves_time(server):
+    async with create_live_herd(server, REFERENCE_CAPABILITIES) as herd:
+        collars = herd.collars[:1]
+        herd.move_animals(None)
+        await herd.farmer.move("C", day=1)
+        await herd.deliver(collars, round_count=6)
+        await herd.farmer.move("West", scheduled_moves="cancel")
+        await herd.deliver(collars, round_count=1)
+        assert herd.list_enforced()[0] == "West+A"
+        herd.farmer.set_day(0.5 if IS_CONTROL else 2)
+        await herd.deliver(collars)
+        assert "unfenced_walk" in [each["code"] for each in (await herd.farmer.move("B"))["warnings"]]
+        await herd.deliver(collars, round_count=6)
+        enforced = herd.list_enforced()[0]
+    if enforced != "B+West+A":
+        raise ViolationError(f"the collar enforces {enforced}, expected B+West+A")

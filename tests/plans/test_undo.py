@@ -88,10 +88,14 @@ async def test_an_undo_drops_a_colleagues_transit_fence_only_after_a_review(farm
     assert await farmer.get_herd_plan() == ["A", "C"]
 
 
-def test_a_review_covers_a_risk_that_has_disappeared_for_one_of_two_herds():
-    findings = [Finding(Risk("keeps_fence", "caution"), herd_id, None) for herd_id in ("bulls", "cows")]
-    one, both = (compute_risk_digests(build_warnings(findings[:count])) for count in (1, 2))
-    assert (is_reviewed(one, both), is_reviewed(both, one)) == (True, False)
+@pytest.mark.parametrize(
+    "herd_count",
+    [2, pytest.param(401, marks=pytest.mark.xfail(strict=True, reason="The digest would not fit in a URL."))],
+)
+def test_a_review_covers_a_risk_that_has_disappeared_for_one_herd(herd_count):
+    findings = [Finding(Risk("keeps_fence", "caution"), f"herd-{index}", None) for index in range(herd_count)]
+    fewer, more = (compute_risk_digests(build_warnings(each)) for each in (findings[1:], findings))
+    assert (is_reviewed(fewer, more), is_reviewed(more, fewer)) == (True, False)
 
 
 async def test_undo_and_cancellation_keep_the_paddocks_name(farmer):
