@@ -8,6 +8,7 @@ from msgspec import structs
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.records import Condition
+from cuesta.protocol.report import Report, TelemetrySection, encode_report
 from tests.reconciler.harness import Ranch
 from tests.support.fences import CENTER, create_paddock
 
@@ -54,3 +55,11 @@ def test_every_small_report_of_a_new_session_gets_a_fragment():
     for index in range(3):
         uplink = structs.replace(ranch.build_uplink(collar), session_id=str(index))
         assert ranch.exchange_frames(collar, is_lost=True, uplink=uplink)
+
+
+@pytest.mark.xfail(strict=True, reason="Nothing shows a wrong key before the first malformed payload.")
+def test_the_first_random_payload_within_a_session_sets_no_battery():
+    ranch, collar = create_fenced_collar()
+    send_uplink(ranch, collar, payload=encode_report(Report(telemetry=TelemetrySection((123, 456789), 5))))
+    [contact] = ranch.reconciler.drain_contacts()
+    assert contact.battery_percent == 90

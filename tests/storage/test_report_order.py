@@ -128,3 +128,12 @@ async def test_a_small_report_without_a_stored_move_shows_a_loss_only_before_its
     uplink = collar.build_uplink(after_s=after_s)
     await collar.deliver_uplink(structs.replace(uplink, payload=encode_report(Report(stored=NO_RECEIPT))))
     assert (await collar.get_status()).status == expected_status
+
+
+@pytest.mark.xfail(strict=True, reason="The first reports after a counter reset equal replays.")
+async def test_an_entry_after_a_counter_reset_shows_by_the_second_report(collar):
+    await collar.confirm_fence()
+    await collar.send_reports("not_entered")
+    collar.frame_counter = 0
+    await collar.send_reports(count=2, after_s=300)
+    assert (await collar.get_status()).containment == "contained"

@@ -109,3 +109,13 @@ async def test_an_escape_after_a_step_of_the_clock_is_uncertain(ranch):
     await deliver_late_uplinks(ranch, collar.build_uplink("escaped"), delay_s=1)
     [escape] = await list_escapes(collar)
     assert escape.is_uncertain
+
+
+@pytest.mark.xfail(
+    strict=True, reason="The webhooks equal those of a slow clock while the collar is carried."
+)
+async def test_an_escape_in_a_constant_backlog_counts(ranch):
+    collar = await start_collar(ranch, clock_error_s=-600)
+    await retire_cow(ranch)
+    await deliver_late_uplinks(ranch, collar.build_uplink("escaped"), delay_s=0)
+    assert len(await list_escapes(collar)) == 1
