@@ -34,3 +34,12 @@ async def test_history_gets_earlier_times_only_if_the_clock_is_known_to_have_bee
     query = "SELECT max(started_at) FROM periods WHERE ranch_id = $1"
     [(started_at,)] = await farmer.ranch.database.fetch(query, farmer.ranch.id)
     assert started_at == pytest.approx(farmer.get_time(expected_day).timestamp(), abs=300)
+
+
+@pytest.mark.xfail(strict=True, reason="a move that became due under the wrong clock holds the ranch's time")
+async def test_a_move_can_be_scheduled_before_one_that_a_wrong_clock_made_due(farmer):
+    await farmer.move("B", day=2)
+    farmer.set_day(3)
+    await farmer.get_herd_plan()
+    await correct_clock(farmer, 0.5, was_clock_ahead=True)
+    await farmer.move("C", day=1)
