@@ -16,8 +16,9 @@ them. A clock that wrongly steps *back* would then have falsified true history f
 step forward and return, by its monotonic clock. Otherwise the ranch's time stops at the latest such record. Edits, changes, receipts and
 events always keep their times.
 
-That memory ended with the process, although a reboot is a usual way to correct a clock. A forward step now also leaves a
-[recording gap](reports-lost-in-an-outage.md), and a clock that is back inside such a gap is known to have been ahead.
+That memory ends with the process, so a later version took a clock inside a [recording gap](reports-lost-in-an-outage.md) as proof that
+it had been ahead. An independent tester then rewrote true history with a wrong step back into an ordinary outage. Counting only the gaps
+of forward steps would fail too, on a host that starts with an old time at every boot. The change was undone.
 
 ## Limits
 

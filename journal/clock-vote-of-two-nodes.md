@@ -7,4 +7,7 @@ Stopping at every tie would let a wrong clock on a standby's host stop all write
 reports whether the database's clock has stepped, by its monotonic clock, since the two last agreed. Such a witness breaks the tie. The
 cost is that both nodes refuse requests until the clock is corrected, as three do. Two clocks that drift apart slowly remain a tie.
 
-`test_one_peer_outvotes_the_database_only_if_it_saw_that_clock_step` in `tests/server/test_clock_skew.py` shows it.
+An independent tester then paused a peer together with its clocks. It saw the same step, and stopped the healthy node. The node that
+counts the vote must now have seen the step too.
+
+`test_one_peer_outvotes_the_database_only_if_both_saw_that_clock_step` in `tests/server/test_clock_skew.py` shows it.

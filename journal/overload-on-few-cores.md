@@ -32,6 +32,8 @@ much API work that more failed afterwards. The cost of the chosen limit is simil
 
 On three cores, at 800 uplinks a second on The Things Stack and 650 on ChirpStack, bursts of three and ten times the load failed no
 receipt and no release. The slowest release took 1.4 s, service was normal after at most 1 s, and every final state was right.
+Nearer to capacity, two runs missed the target. At 1,100 on The Things Stack, 4 of 703 receipts failed in the tenfold burst, and service was
+normal after 7 s. At 900 on ChirpStack none failed, but 2% of the next 20 s of webhooks did, and no three seconds of those were normal.
 
 One wrong guess was that ChirpStack's enqueues never resume after a burst. That run had 6,000 collars, whose clock ran 200 times too fast.
 With 20,000 or 60,000 they resume at once.

@@ -36,6 +36,14 @@ async def test_history_gets_earlier_times_only_if_the_clock_is_known_to_have_bee
     assert started_at == pytest.approx(farmer.get_time(expected_day).timestamp(), abs=300)
 
 
+@pytest.mark.xfail(strict=True, reason="after a restart, nothing shows which of two times was the wrong one")
+async def test_a_move_can_be_scheduled_after_a_restart_has_corrected_the_clock(farmer):
+    farmer.set_day(3)
+    await farmer.post("/herds", {"id": "calves", "dev_euis": farmer.ranch.dev_euis[:1]})
+    await correct_clock(farmer, 0.5, was_clock_ahead=False)
+    await farmer.move("C", day=1)
+
+
 @pytest.mark.xfail(strict=True, reason="a move that became due under the wrong clock holds the ranch's time")
 async def test_a_move_can_be_scheduled_before_one_that_a_wrong_clock_made_due(farmer):
     await farmer.move("B", day=2)

@@ -10,30 +10,21 @@ CONTROL=1: the clock stays right.
 
 import time
 
-import pytest
-
 from tests.reproductions.support.clocks import set_clock_offset, start_cluster_with_clock
-from tests.reproductions.support.proofs import get_statement
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.shapes import build_paddock
-from tests.reproductions.support.times import format_time, wait_until
+from tests.reproductions.support.times import format_time
 from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
-def find_violations(cluster, is_restarted):
+def find_violations(cluster):
     ranch = Ranch(cluster)
     ranch.save_edit(build_paddock(0))
     ranch.wait_until_ready()
     set_clock_offset(cluster, 0 if IS_CONTROL else 86400)
     time.sleep(3)
     ranch.call_api("PATCH", f"/collars/{ranch.animals[0].dev_eui}", {"animal_id": "17"})
-    if is_restarted:
-        query = f"dev_eui={ranch.animals[0].dev_eui}&start={format_time(time.time())}"
-        wait_until(lambda: all(each["ended_at"] for each in get_statement(ranch, query)["incidents"]), 30)
-        cluster.stop_cluster()
     set_clock_offset(cluster, 0)
-    if is_restarted:
-        cluster.start_cluster()
     time.sleep(3)
     ranch.get_herd()
     for delay_s in (3600, 86300):
@@ -53,7 +44,6 @@ def find_violations(cluster, is_restarted):
             yield f"a move in {delay_s} s is due at once"
 
 
-@pytest.mark.parametrize("is_restarted", [False, True])
-def test_ranch_time_stays_ahead_after_clock_correction(is_restarted):
+def test_ranch_time_stays_ahead_after_clock_correction():
     with start_cluster_with_clock() as cluster:
-        assert_no_violations(find_violations(cluster, is_restarted))
+        assert_no_violations(find_violations(cluster))

@@ -53,8 +53,8 @@ def test_node_that_agrees_with_the_database_stops_if_most_nodes_do_not():
         clock.get_time("ranch")
 
 
-@pytest.mark.parametrize("wrong_clock", ["database", "peer"])
-async def test_one_peer_outvotes_the_database_only_if_it_saw_that_clock_step(monkeypatch, wrong_clock):
+@pytest.mark.parametrize("wrong_clock", ["database", "peer", "suspended peer"])
+async def test_one_peer_outvotes_the_database_only_if_both_saw_that_clock_step(monkeypatch, wrong_clock):
     read_time = time.time
     database_error_s = 0
 
@@ -63,14 +63,20 @@ async def test_one_peer_outvotes_the_database_only_if_it_saw_that_clock_step(mon
 
     monkeypatch.setattr("cuesta.server.runtime.clock.read_database_time", read_database_time)
     clock, peer = VerifiedClock(SystemClock()), VerifiedClock(SystemClock())
+    await clock.measure_skew(None)
     await peer.measure_skew(None)
     with monkeypatch.context() as patch:
-        if wrong_clock == "database":
+        if wrong_clock != "peer":
             database_error_s = 3600
         else:
             patch.setattr(time, "time", lambda: read_time() + 3600)
         await peer.measure_skew(None)
-        clock.record_peer_report("peer:1", peer.detect_skew(), peer.has_database_clock_stepped())
+        report = peer.detect_skew(), peer.has_database_clock_stepped()
+        if wrong_clock == "database":
+            patch.setattr(time, "time", lambda: read_time() + 3600)
+            await clock.measure_skew(None)
+        clock.record_peer_report("peer:1", *report)
+    monkeypatch.setattr(clock, "detect_skew", bool)  # Only the vote is of interest.
     assert bool(clock.find_fault()) == (wrong_clock == "database")
 
 

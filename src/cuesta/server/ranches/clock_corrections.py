@@ -8,7 +8,7 @@ from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.clock import MAX_SKEW_S, VerifiedClock
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import NotFoundError
-from cuesta.storage.ranches.clock_corrections import MIN_STEP_S, find_ranches_ahead, rewind_ranch
+from cuesta.storage.ranches.clock_corrections import MIN_STEP_S, list_ranches_ahead, rewind_ranch
 
 CHECK_INTERVAL_S = 0.25
 
@@ -36,12 +36,12 @@ class ClockCorrections:
         }
         if not ranches:
             return
-        has_skipped_by_ranch = await find_ranches_ahead(
+        ahead_ids = await list_ranches_ahead(
             self._database, {key: self._clock.get_time(key) for key in ranches}
         )
         for ranch_id, ranch in ranches.items():
-            is_misdated = ranch_id in self._misdated_ranch_ids or has_skipped_by_ranch.get(ranch_id, False)
-            if is_misdated or ranch_id in has_skipped_by_ranch:
+            is_misdated = ranch_id in self._misdated_ranch_ids
+            if is_misdated or ranch_id in ahead_ids:
                 with suppress(NotFoundError):
                     await rewind_ranch(self._database, ranch_id, self._clock.get_time(ranch_id), is_misdated)
                 if is_misdated:

@@ -15,11 +15,10 @@ from cuesta.server.runtime.loop_monitor import LoopMonitor
 from cuesta.server.runtime.ranch_batching import BATCH_LOCK_TIMEOUT_S
 from cuesta.server.webhooks.first_contacts import FirstContacts
 from cuesta.storage.collars.contacts import write_contacts
-from cuesta.storage.collars.recording_gaps import Watermark, advance_watermarks
+from cuesta.storage.collars.recording_gaps import advance_watermarks
 from cuesta.storage.connection.batches import iterate_with_pauses
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import LockTimeoutError
-from cuesta.storage.ranches.clock_corrections import MIN_STEP_S
 
 WRITE_INTERVAL_S = 0.5
 _WATERMARK_INTERVAL_S = 1.0
@@ -63,7 +62,7 @@ class ContactWrites:
         self._deferred_count = routine_count  # This value remains if the write fails.
         started_at = time.monotonic()
         taken_at = time.time()
-        watermarks = self._take_watermarks() if started_at >= self._watermarks_due_at else []
+        watermarks = self._ranches.list_watermarks() if started_at >= self._watermarks_due_at else []
         locked_ranch_ids = await self.write_contacts(fraction)
         batch_count = max(fraction * routine_count / CONTACT_BATCH_SIZE, 1)
         backlog_batch_count = batch_count * overload.CONTACT_BACKLOG_TIME_S / (time.monotonic() - started_at)
@@ -73,11 +72,6 @@ class ContactWrites:
         if watermarks := [each for each in watermarks if each.ranch_id not in locked_ranch_ids]:
             await advance_watermarks(self._database, watermarks, taken_at)
             self._watermarks_due_at = started_at + _WATERMARK_INTERVAL_S
-
-    def _take_watermarks(self) -> list[Watermark]:
-        """A step of the clock ends every term, so that the time that it skips is recorded as a gap."""
-        epoch = (time.time() - time.monotonic()) // MIN_STEP_S
-        return [each._replace(term_id=f"{each.term_id} {epoch}") for each in self._ranches.list_watermarks()]
 
     async def write_contacts(self, routine_fraction: float = 1.0) -> set[str]:
         """Write the urgent contacts first. Return the ranches with locked rows, whose contacts remain."""

@@ -55,6 +55,8 @@ class VerifiedClock:
         self.offset_bounds_s = (-inf, inf)
         self._skewed_until = self._outvoted_until = 0.0
         self._agreed_bounds_s = (-inf, inf)  # These are the latest bounds that the system clock agreed with.
+        self._stepped_at = -inf  # This is when this node last saw the database's clock step.
+        self._agreement_times: dict[str, float] = {}  # This has each peer's latest report without skew.
         self._peer_reports: dict[str, tuple[float, float]] = {}  # Each has its expiry time and its vote.
 
     def get_time(self, ranch_id: str) -> float:
@@ -98,22 +100,32 @@ class VerifiedClock:
         started_at = time.monotonic()
         database_time = await read_database_time(database)
         self.detect_skew()  # On the primary's host both clocks step together. The peers need time to object.
+        previous_bounds_s = self.offset_bounds_s
         self.offset_bounds_s = database_time - time.monotonic(), database_time - started_at
+        if self._has_left_bounds(previous_bounds_s):
+            self._stepped_at = time.monotonic()
         if abs(self.get_skew_s()) <= MAX_SKEW_S:
             self._agreed_bounds_s = self.offset_bounds_s
 
     def has_database_clock_stepped(self) -> bool:
         """Return whether the database's clock has stepped since the system clock last agreed with it."""
-        (low_s, high_s), (agreed_low_s, agreed_high_s) = self.offset_bounds_s, self._agreed_bounds_s
-        return max(low_s - agreed_high_s, agreed_low_s - high_s) > MAX_SKEW_S
+        return self._has_left_bounds(self._agreed_bounds_s)
+
+    def _has_left_bounds(self, earlier_bounds_s: tuple[float, float]) -> bool:
+        (low_s, high_s), (earlier_low_s, earlier_high_s) = self.offset_bounds_s, earlier_bounds_s
+        return max(low_s - earlier_high_s, earlier_low_s - high_s) > MAX_SKEW_S
 
     def record_peer_report(
         self, address: str, has_clock_skew: bool, has_database_clock_stepped: bool = False
     ) -> None:
         """Count a heartbeat. If most nodes disagree with the database, agreeing with it proves nothing."""
         now = time.monotonic()
-        # A peer that has seen the database's clock step breaks a tie, as between the last two nodes.
-        weight = 1.25 if has_database_clock_stepped else 1.0
+        if not has_clock_skew:
+            self._agreement_times[address] = now
+        # A step of the database's clock breaks a tie if both nodes saw it. A peer whose own clocks stood
+        # still sees one too.
+        has_seen_step = self._stepped_at > self._agreement_times.get(address, -inf) - _SETTLING_TIME_S
+        weight = 1.25 if has_database_clock_stepped and has_seen_step else 1.0
         self._peer_reports[address] = now + _SETTLING_TIME_S, weight * has_clock_skew
         votes = [vote for expires_at, vote in self._peer_reports.values() if expires_at > now]
         if 2 * sum(votes) > len(votes) + 1:

@@ -34,18 +34,12 @@ _CONTACT_TIMES = [
 ]
 
 
-async def find_ranches_ahead(database: Database, times: dict[str, float]) -> dict[str, bool]:
-    """Return, for each ranch that is ahead of its clock, whether it has skipped the present time."""
+async def list_ranches_ahead(database: Database, times: dict[str, float]) -> list[str]:
     query = f"""
-        SELECT ranch_id, has_skipped
-        FROM ranches r JOIN unnest($1::text[], $2::float8[]) AS times (ranch_id, now) USING (ranch_id),
-        LATERAL (
-            SELECT count(*) > 0 AS has_skipped FROM recording_gaps g
-            WHERE g.ranch_id = r.ranch_id AND now BETWEEN started_at AND ended_at - {MIN_STEP_S}
-        ) AS gaps
-        WHERE plan_time > now + {MIN_STEP_S} OR has_skipped
+        SELECT ranch_id FROM ranches JOIN unnest($1::text[], $2::float8[]) AS times (ranch_id, now)
+        USING (ranch_id) WHERE plan_time > now + {MIN_STEP_S}
     """
-    return {row[0]: row[1] for row in await database.poll(query, list(times), list(times.values()))}
+    return [row[0] for row in await database.poll(query, list(times), list(times.values()))]
 
 
 async def rewind_ranch(database: Database, ranch_id: str, now: float, was_clock_ahead: bool) -> None:
