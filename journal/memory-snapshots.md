@@ -24,13 +24,17 @@ A rewind would be wrong, because `pg_rewind` assumes equal WAL up to the fork of
 The first draft compared the bytes before a standby's replayed position. After a switch of segments, that position can lie in pages
 that were never received, so a healthy primary would have been replaced. It also trusted a standby of an earlier timeline.
 
+At first only the primary's maintenance service admitted the standbys. An independent reviewer stopped it and broke both connections,
+which stopped all writes. A failover would not be safe there, because Patroni has by then dropped both synchronous standbys. A standby
+that is refused for 3 to 6 s now makes the same comparison, and ends the refusal through SQL.
+
 The resumed primary would also upload its own version of a segment over the archived one. An upload therefore no longer replaces a
 segment, unless another promotion has since taken the same timeline.
 
 ## Cost and limits
 
-A standby reconnects up to 0.5 s later, or about 4 s if the other one does not answer, and only while the primary's maintenance
-service runs. `pg_basebackup` from another database host is refused while both standbys stream.
+A standby reconnects up to 0.5 s later, or about 4 s if the other one does not answer.
+`pg_basebackup` from another database host is refused while both standbys stream.
 
 A snapshot that was taken while a standby was absent has no refusal in it. That is a second failure, as is a crash of the resumed
 machine between the handover and the start of its copy.

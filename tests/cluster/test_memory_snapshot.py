@@ -1,6 +1,7 @@
 """A primary that is rolled back together with its memory, as by a snapshot of its virtual machine."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -8,6 +9,7 @@ from cuesta.cluster.services import patroni
 from cuesta.cluster.tasks import wait_until
 from cuesta.deploy.probes import query_condition
 from cuesta.deploy.programs import find_program
+from cuesta.deploy.recovery import replication_guard
 from tests.support.cluster import RowWriter, connect_database, restore_disk_image, take_disk_image
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
@@ -16,11 +18,16 @@ OBSERVATION_TIME_S = 20  # A failover would end within this time.
 
 
 async def wait_until_guarded(primary):
-    query = "SELECT bool_or(auth_method = 'reject') FROM pg_hba_file_rules"
-    await wait_until("replication is guarded", lambda: query_condition(primary.superuser_url, query))
+    await wait_until(
+        "replication is guarded",
+        lambda: query_condition(primary.superuser_url, replication_guard.IS_REFUSING),
+    )
 
 
-async def test_standbys_reconnect_to_a_primary_that_was_not_rolled_back(store):
+@pytest.mark.parametrize("has_maintenance", [True, False])
+async def test_standbys_reconnect_to_a_primary_that_was_not_rolled_back(store, monkeypatch, has_maintenance):
+    if not has_maintenance:
+        monkeypatch.setattr(replication_guard, "_verify_standbys", AsyncMock(return_value=False))
     index = await store.database.find_primary()
     primary = store.database.nodes[index]
     async with RowWriter(store.database) as writer:

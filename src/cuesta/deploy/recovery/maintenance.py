@@ -7,7 +7,7 @@ from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 from cuesta.deploy.recovery.interrupted_bootstrap import release_bootstrap_lock_forever
 from cuesta.deploy.recovery.lag_limit import remove_lag_limit_forever
 from cuesta.deploy.recovery.lease_expiry import expire_leases_forever
-from cuesta.deploy.recovery.replication_guard import guard_replication_forever
+from cuesta.deploy.recovery.replication_guard import admit_standby_forever, guard_replication_forever
 from cuesta.deploy.recovery.stalled_primary import replace_stalled_primary_forever
 from cuesta.deploy.recovery.standby_repair import repair_standby_forever
 from cuesta.deploy.recovery.stopped_standby import report_disk_position_forever
@@ -20,6 +20,7 @@ RECOVERY_TASKS = (
     release_bootstrap_lock_forever,
     remove_lag_limit_forever,
     guard_replication_forever,
+    admit_standby_forever,
 )
 
 

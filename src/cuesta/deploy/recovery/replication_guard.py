@@ -12,13 +12,21 @@ from urllib.parse import urlsplit
 
 import structlog
 
-from cuesta.deploy.probes import Client, fetch_body, query_condition
+from cuesta.deploy.probes import Client, fetch_body, query_condition, query_value
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 from cuesta.deploy.recovery.leader_state import fetch_leader_state
-from cuesta.deploy.recovery.wal_comparison import compare_wal
+from cuesta.deploy.recovery.peer import Peer
+from cuesta.deploy.recovery.wal_comparison import WalComparison, compare_wal
 
 RULES_FILE = "replication_guard.conf"  # pg_hba.conf includes this file, and postgres.sh empties it.
 CHECK_INTERVAL_S = 0.5
+FALLBACK_INTERVAL_S = 3
+IS_REFUSING = "SELECT bool_or(auth_method = 'reject') FROM pg_hba_file_rules"
+
+_EMPTY_RULES = f"""DO $$ BEGIN
+    EXECUTE format('COPY (SELECT 1 LIMIT 0) TO %L', current_setting('data_directory') || '/../{RULES_FILE}');
+    PERFORM pg_reload_conf();
+END $$"""
 
 logger = structlog.get_logger()
 
@@ -49,6 +57,44 @@ async def guard_replication_forever(client: Client, config: DatabaseStartConfig)
         )
 
 
+async def admit_standby_forever(client: Client, config: DatabaseStartConfig) -> None:
+    """End the refusal from this standby if the primary's own maintenance service does not."""
+    was_refused = False
+    while True:
+        await asyncio.sleep(FALLBACK_INTERVAL_S)
+        refusal = await _find_refusing_primary(client, config)
+        if refusal and was_refused:
+            primary, timeline = refusal
+            comparisons = await _compare_standbys(client, config, primary, timeline)
+            if comparisons and not any(each.is_divergent for each in comparisons.values()):
+                await query_value(primary.superuser_url, _EMPTY_RULES)
+        was_refused = bool(refusal)
+
+
+async def _find_refusing_primary(client: Client, config: DatabaseStartConfig) -> tuple[Peer, int] | None:
+    """Return the primary and its timeline, if it refuses connections and this standby has none."""
+    status = await config.local_node.fetch_status(client)
+    if not status or status.get("role") == "primary" or status.get("replication_state") == "streaming":
+        return None
+    for peer in config.peers.values():
+        timeline = (await peer.fetch_status(client, "primary")).get("timeline")
+        if timeline and await query_condition(peer.superuser_url, IS_REFUSING):
+            return peer, timeline
+    return None
+
+
+async def _compare_standbys(
+    client: Client, config: DatabaseStartConfig, primary: Peer, timeline: int
+) -> dict[str, WalComparison]:
+    """Return the result of each standby that answers, by name."""
+    nodes = {config.name: config.local_node, **config.peers}
+    standbys = {name: node for name, node in nodes.items() if node != primary}
+    results = await asyncio.gather(
+        *(compare_wal(client, primary, each, timeline) for each in standbys.values())
+    )
+    return {name: result for name, result in zip(standbys, results, strict=True) if result}
+
+
 def _list_streaming_names(config: DatabaseStartConfig, status: dict[str, Any]) -> set[str]:
     senders = status.get("replication", [])
     return config.peers.keys() & {
@@ -58,10 +104,7 @@ def _list_streaming_names(config: DatabaseStartConfig, status: dict[str, Any]) -
 
 async def _verify_standbys(client: Client, config: DatabaseStartConfig, status: dict[str, Any]) -> bool:
     """Return whether the standbys may connect. If one has WAL that this node lacks, give up the lease."""
-    results = await asyncio.gather(
-        *(compare_wal(client, config.local_node, peer, status["timeline"]) for peer in config.peers.values())
-    )
-    comparisons = {name: result for name, result in zip(config.peers, results, strict=True) if result}
+    comparisons = await _compare_standbys(client, config, config.local_node, status["timeline"])
     if not any(each.is_divergent for each in comparisons.values()):
         return bool(comparisons)
     logger.error("standby_has_unknown_wal", node=config.name)
