@@ -24,8 +24,8 @@ them. So a plan keeps those that it repeats in `suspended_moves`.
 The new test also showed that a herd's `suspended_moves` never had its pens. They were computed before the cohorts had
 their collars.
 
-A release that is undone and then restored leaves a second patch with the same moves. The model-based test (seed
-46000010) showed that its undo needs the same rule, and it had still reverted a rejoin.
+A reviewer found that the first version returned a move only to the release from which it had been dropped. Under a later
+release it became an ordinary move, and fenced the herd. It is now added to that release's patch.
 
 ## Cost
 

@@ -201,7 +201,7 @@ class Farmers:
             world.counts[f"{type(step.operation).__name__} {reply.refusal or 'saved'}"] += 1
             world.counts["operations"] += 1
             self._change_times_s[step.operation.label] = world.now_s - world.backend_lag_s
-            if isinstance(step.operation, operations.ReleaseRanch):
+            if model.is_released_by(step.operation.label):
                 ranch.release_authors.append(step.author)
             if "changes" in reply.json:
                 ranch.translator.record_ids(step.operation.label, reply.json)

@@ -212,3 +212,18 @@ async def test_pen_that_ended_during_a_release_stays_ended_after_a_change_of_her
     await farmer.post("/herds", {"id": "cows", "dev_euis": collars[:1]})
     await farmer.post("/release/undo")
     assert await farmer.deliver() == ["B"] * 3
+
+
+async def test_collar_with_a_suspended_fence_is_no_replacement(farmer, collars):
+    await farmer.send("PATCH", f"/collars/{collars[1]}", {"animal_id": None})
+    await farmer.post("/release")
+    await farmer.post(f"/collars/{collars[0]}/replace", {"dev_eui": collars[1]}, refusal="collar_in_use")
+
+
+async def test_replacement_is_no_retry_once_the_new_collar_is_retired(farmer, collars):
+    [dev_eui] = allocate_dev_euis(1)
+    request = f"/collars/{collars[0]}/replace", {"dev_eui": dev_eui}
+    for _ in range(2):
+        await farmer.post(*request)
+    await farmer.send("DELETE", f"/collars/{dev_eui}")
+    await farmer.post(*request, refusal="not_found")

@@ -67,3 +67,39 @@ async def test_undo_of_a_restored_release_reverts_no_rejoin(farmer, collars):
     await farmer.post("/rejoin", {"dev_euis": collars[:1]})
     await farmer.post(f"/changes/{restoration['changes']['id']}/undo")
     assert await farmer.deliver() == ["A", "Pen", "A"]
+
+
+async def test_undo_suspends_a_move_in_a_later_release_for_its_herd_alone(farmer, collars):
+    edit = await farmer.move("B", day=1)
+    await farmer.post("/release")
+    cancellation = await farmer.cancel(edit)
+    await farmer.post("/release/undo")
+    await farmer.post("/release")
+    await farmer.post("/herds", {"id": "cows", "dev_euis": collars[2:]})
+    await farmer.post(f"/changes/{cancellation['changes']['id']}/undo")
+    assert await farmer.get_herd_plan() == [None]
+    await farmer.post("/release/undo")
+    assert [await farmer.get_herd_plan(each) for each in (HERD_ID, "cows")] == [["A", "B"], ["A"]]
+
+
+async def test_restored_release_suspends_the_present_plan_and_raises_an_event(farmer, collars):
+    edit = await farmer.move("B", day=1)
+    await farmer.move("Pen", collars[:1], scheduled_moves="cancel")
+    await farmer.post("/release")
+    undo = await farmer.post("/release/undo")
+    await farmer.cancel(edit)
+    await farmer.post("/rejoin", {"dev_euis": collars[:1]})
+    await farmer.move("C", day=2)
+    await farmer.post(f"/changes/{undo['changes']['id']}/undo")
+    assert await farmer.get_herd_plan() == [None]
+    assert [each["type"] for each in (await farmer.get("/events"))["items"]].count("ranch_released") == 2
+    await farmer.post("/release/undo")
+    assert (await farmer.get_herd_plan(), await farmer.deliver()) == (["A", "C"], ["A"] * 3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An undo does not see suspended moves.")
+async def test_undo_of_its_edit_drops_a_suspended_move(farmer):
+    edit = await farmer.move("B", day=1)
+    await farmer.post("/release")
+    await farmer.undo(edit)
+    assert (await farmer.get_herd())["suspended_moves"] == []

@@ -4,7 +4,7 @@ Those moves are in the release's patch. Herds that were split during the release
 herd records its dropped moves in its copy of the release's move. Individual moves are amended in the patch.
 """
 
-from collections.abc import Callable, Iterable, Mapping, Set
+from collections.abc import Callable, Iterable, Mapping, Sequence, Set
 from dataclasses import replace
 from functools import partial
 
@@ -74,17 +74,14 @@ def revert_change(
     herds = dict(patch.herds)
     for key in herd_keys & herds.keys() & state.herds.keys():
         part, herd = herds[key], state.herds[key]
-        if not part.suspended_keys or is_superseded(herd.moves, part, state.now):
-            continue
-        for move in herd.moves:
-            if move.release_id in release_ids[key]:
-                keys = part.suspended_keys.intersection(move.dropped_keys)
-                state = _toggle_dropped_keys(state, key, move.release_id, keys)
-                suspended, _ = select_herd_part(state.release_patches[move.release_id], state.herds[key])
-                keys = part.suspended_keys & _list_keys(suspended.removed_moves)
-                herds[key] = structs.replace(part, removed_moves=_remove_keys(herds[key].removed_moves, keys))
+        if part.suspended_keys and release_ids[key] and not is_superseded(herd.moves, part, state.now):
+            moves = tuple(move for move in part.removed_moves if move.key in part.suspended_keys)
+            state = _suspend_herd_moves(state, key, release_ids[key], moves)
+            herds[key] = structs.replace(
+                part, removed_moves=_remove_keys(part.removed_moves, part.suspended_keys)
+            )
     collars = []
-    for dev_euis, part in _omit_dropped_pens(state, patch).collars:
+    for dev_euis, part in patch.collars:
         remaining = dev_euis
         for cohort in state.partition_cohorts(dev_euis)[0] if part.suspended_keys else ():
             for release_id in release_ids[cohort.herd_key][:1]:
@@ -102,27 +99,30 @@ def is_revertible(state: PlanState, patch: Patch) -> bool:
     )
 
 
-def _omit_dropped_pens(state: PlanState, patch: Patch) -> Patch:
-    """If `patch` brought a release back, it has its own copy of the pens that were suspended then."""
-    listed = frozenset[str]().union(*(dev_euis for dev_euis, _ in patch.collars))
-    for cohort in state.partition_cohorts(listed)[0] if state.release_patches else ():
-        herd = state.get_herd_of(cohort)
-        added_keys = patch.herds[herd.key].added_keys if herd.key in patch.herds else frozenset()
-        releases = [move for move in herd.moves if move.release_id and move.key in added_keys]
-        if releases and all(move.release_id in state.release_patches for move in releases):
-            for dev_eui in cohort.dev_euis:
-                suspended_keys = {key for _, _, key in state.list_suspended_keys({dev_eui})}
-                moves = (
-                    move
-                    for members, part in patch.collars
-                    if dev_eui in members
-                    for move in part.removed_moves
-                )
-                if keys := {move.key for move in moves if move.key < releases[-1].key} - suspended_keys:
-                    patch = amend_individual_moves(
-                        patch, frozenset([dev_eui]), partial(_remove_keys, keys=keys)
-                    )
-    return patch
+def _suspend_herd_moves(
+    state: PlanState, herd_key: str, release_ids: Sequence[str], moves: Timeline
+) -> PlanState:
+    """Return `moves` to those of `release_ids` from which they were dropped, or else to the first."""
+    for release in (move for move in state.herds[herd_key].moves if move.release_id in release_ids):
+        release_id = release.release_id or ""
+        state = _toggle_dropped_keys(
+            state, herd_key, release_id, _list_keys(moves) & set(release.dropped_keys)
+        )
+        part, _ = select_herd_part(state.release_patches[release_id], state.herds[herd_key])
+        moves = _remove_keys(moves, _list_keys(part.removed_moves + state.herds[herd_key].moves))
+    if not moves:
+        return state
+    patch = state.release_patches[release_ids[0]]
+    part, copies = select_herd_part(patch, state.herds[herd_key])
+    part = structs.replace(
+        part, removed_moves=sort_moves(patch.herds.get(herd_key, part).removed_moves + moves)
+    )
+    for key, herd in state.herds.items():
+        if herd_key in herd.source_keys and key not in patch.herds:  # It shares `part`, but not these moves.
+            state = _toggle_dropped_keys(state, key, release_ids[0], _list_keys(moves))
+    patch = Patch({**patch.herds, herd_key: part}, patch.collars)
+    patches = {**state.release_patches, release_ids[0]: patch}
+    return replace(state, release_patches=patches, edit_copies=(*state.edit_copies, *copies))
 
 
 def _list_active_releases(state: PlanState) -> Mapping[str, list[str]]:

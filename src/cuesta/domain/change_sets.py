@@ -87,7 +87,7 @@ def compare_states(before: PlanState, after: PlanState) -> ChangeSet:
         is_changed = gained or lost or old.move.key != new.move.key or old_herd.herd_id != new_herd.herd_id
         if (
             is_changed
-            or old_herd.list_dropped_keys() != new_herd.list_dropped_keys()
+            or before.list_suspended_herd_keys(old_herd) != after.list_suspended_herd_keys(new_herd)
             or before.list_suspended_keys(dev_euis) != after.list_suspended_keys(dev_euis)
         ):
             herd_keys |= {old_herd.key, new_herd.key} - {""}

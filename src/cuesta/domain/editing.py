@@ -132,11 +132,13 @@ def replace_plan(
     return state.put_herds([replace(herd, moves=link_transits(former_moves, moves, set(keys.values())))])
 
 
-def release_ranch(state: PlanState) -> PlanState:
+def release_herds(state: PlanState, herd_keys: Set[str]) -> PlanState:
     state, [move] = _create_moves(state, [EditDraft(kind="release", urgent=True)], None)
     move = structs.replace(move, release_id=state.change_id)
-    return _drop_individual_moves(state, state.herds.keys()).put_herds(
-        replace(herd, moves=(*list_due_moves(herd.moves, state.now), move)) for herd in state.herds.values()
+    return _drop_individual_moves(state, herd_keys).put_herds(
+        replace(herd, moves=(*list_due_moves(herd.moves, state.now), move))
+        for key, herd in state.herds.items()
+        if key in herd_keys
     )
 
 

@@ -128,7 +128,7 @@ def issue_versions(
 
     edit_versions = {edit_id: versions[time, edit_id] for time, edit_id in own_steps}
     spare_version = after.last_version + len(versions) + 1
-    herds = [_set_version(before, herd, edit_versions, spare_version) for herd in after.herds.values()]
+    herds = [_set_version(before, after, herd, edit_versions, spare_version) for herd in after.herds.values()]
     last_version = max([spare_version - 1, *(herd.version for herd in herds)])
     activation_times = {edit_versions[edit.edit_id]: edit.draft.activate_at for edit in edits}
     cohorts = _merge_parts(before, parts, activation_times)
@@ -295,8 +295,10 @@ def _build_cohort(
     )
 
 
-def _set_version(before: PlanState, herd: Herd, edit_versions: Mapping[str, int], spare_version: int) -> Herd:
-    if before.herds.get(herd.key, herd).summarize_plan(before.now) == herd.summarize_plan(before.now):
+def _set_version(
+    before: PlanState, after: PlanState, herd: Herd, edit_versions: Mapping[str, int], spare_version: int
+) -> Herd:
+    if before.summarize_herd_plan(before.herds.get(herd.key, herd)) == after.summarize_herd_plan(herd):
         return herd
     versions = [edit_versions[move.edit_id] for move in herd.moves if move.edit_id in edit_versions]
     return replace(herd, version=max(versions, default=spare_version))

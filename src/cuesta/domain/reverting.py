@@ -31,6 +31,12 @@ class HistoryUnavailableError(ConflictError):
         super().__init__(message, "history_unavailable")
 
 
+class SupersededError(ConflictError):
+    def __init__(self) -> None:
+        message = "the change no longer applies: it was superseded or undone, or a release has suspended it"
+        super().__init__(message, "superseded")
+
+
 def list_cancelled_keys(timeline: Timeline, edit_id: str, now: float) -> set[int]:
     """Return the keys of the moves that a cancellation of `edit_id` drops."""
     keys = set[int]()
@@ -68,15 +74,24 @@ def rejoin_herds(state: PlanState, dev_euis: Set[str]) -> PlanState:
 
 def select_herd_part(patch: Patch, herd: Herd) -> tuple[TimelinePatch, list[EditCopy]]:
     """Return the herd's own part of `patch`, or a copy of an ancestor's, with the edits that this needs."""
-    for key in (herd.key, *herd.source_keys):
-        if part := patch.herds.get(key):
-            dropped_keys = {
-                each for move in herd.moves if move.key in part.added_keys for each in move.dropped_keys
-            }
-            moves = tuple(move for move in part.removed_moves if move.key not in dropped_keys)
-            moves, copies = (moves, []) if key == herd.key else copy_moves(moves, herd.key)
-            return structs.replace(part, removed_moves=moves), copies
-    return TimelinePatch(frozenset()), []
+    key, part = herd.find_part(patch)
+    moves, copies = (part.removed_moves, []) if key == herd.key else copy_moves(part.removed_moves, herd.key)
+    return structs.replace(part, removed_moves=moves), copies
+
+
+def list_herds_to_release(state: PlanState, patch: Patch) -> set[str]:
+    """If `patch` undid a release, return the keys of its herds whose due move is from before that release."""
+    release_keys = {
+        key: move.key for key, part in patch.herds.items() for move in part.removed_moves if move.release_id
+    }
+    herd_keys = {
+        key
+        for key, herd in state.herds.items()
+        if get_due_move(herd.moves, state.now).key < release_keys.get(key, 0)
+    }
+    if release_keys and not herd_keys:
+        raise SupersededError
+    return herd_keys
 
 
 def revert_patch(
@@ -158,7 +173,7 @@ def restate_due_fences(before: PlanState, after: PlanState, draft: EditDraft) ->
 
     herds = []
     for herd in sorted(after.herds.values(), key=lambda herd: herd.herd_id):
-        if herd.summarize_plan(now) != before.herds[herd.key].summarize_plan(now):
+        if after.summarize_herd_plan(herd) != before.summarize_herd_plan(before.herds[herd.key]):
             due_move = get_due_move(herd.moves, now)
             restated = structs.replace(
                 due_move,
@@ -180,13 +195,16 @@ def restate_due_fences(before: PlanState, after: PlanState, draft: EditDraft) ->
             edit_id = step.move.edit_id if is_restated else create_edit(None, step.move.edit_id)
         cohorts.append(replace(cohort, restated_edit_id=edit_id))
     if not edits:
-        raise ConflictError("the change no longer applies: it was superseded or undone", "superseded")
+        raise SupersededError
     return replace(after, cohorts=cohorts, new_edits=tuple(edits.values()))
 
 
 def _summarize_plan(state: PlanState, cohort: Cohort) -> object:
     steps = [(step.starts_at, step.move.key) for step in state.list_steps(cohort)]
-    suspensions = state.list_suspended_keys(cohort.dev_euis), state.get_herd_of(cohort).list_dropped_keys()
+    suspensions = (
+        state.list_suspended_keys(cohort.dev_euis),
+        state.list_suspended_herd_keys(state.get_herd_of(cohort)),
+    )
     return steps, list_live_keys(cohort.individual_moves, state.now), suspensions
 
 

@@ -13,6 +13,7 @@ from cuesta.domain.timelines import (
     Patch,
     Step,
     Timeline,
+    TimelinePatch,
     drop_ended_moves,
     drop_old_moves,
     list_herd_steps,
@@ -61,13 +62,16 @@ class Herd:
     # These are the herds from which this herd's timeline descends, the nearest first.
     source_keys: Sequence[str] = ()
 
-    def list_dropped_keys(self) -> set[int]:
-        """Return the keys of the suspended moves that will not resume."""
-        return {key for move in self.moves for key in move.dropped_keys}
-
-    def summarize_plan(self, now: float) -> object:
-        """Return a value that changes with the herd's due, pending and suspended moves."""
-        return list_live_keys(self.moves, now), self.list_dropped_keys()
+    def find_part(self, patch: Patch) -> tuple[str, TimelinePatch]:
+        """Return the key and the part of this herd in `patch`, or an ancestor's, without dropped moves."""
+        for key in (self.key, *self.source_keys):
+            if part := patch.herds.get(key):
+                dropped_keys = {
+                    each for move in self.moves if move.key in part.added_keys for each in move.dropped_keys
+                }
+                moves = tuple(move for move in part.removed_moves if move.key not in dropped_keys)
+                return key, TimelinePatch(part.added_keys, moves)
+        return self.key, TimelinePatch(frozenset())
 
 
 NO_HERD = Herd("", "")  # This is the herd of collars that are not in service.
@@ -173,6 +177,19 @@ class PlanState:
             for members, part in patch.collars
             for dev_eui in members & dev_euis
             for move in part.removed_moves
+        }
+
+    def summarize_herd_plan(self, herd: Herd) -> object:
+        """Return a value that changes with the herd's due, pending and suspended moves."""
+        return list_live_keys(herd.moves, self.now), self.list_suspended_herd_keys(herd)
+
+    def list_suspended_herd_keys(self, herd: Herd) -> set[tuple[str, int]]:
+        """Return a release id and a key for each of the herd's moves in `release_patches`."""
+        return {
+            (release_id, move.key)
+            for release_id, patch in self.release_patches.items()
+            if any(each.release_id == release_id for each in herd.moves)
+            for move in herd.find_part(patch)[1].removed_moves
         }
 
     def drop_past_moves(self) -> "PlanState":

@@ -1,6 +1,6 @@
 """Operations that add or drop moves. Each function modifies `ranch`."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from math import ceil
 
 from cuesta.checker.model import operations
@@ -161,7 +161,11 @@ def cancel_edit(ranch: RanchModel, cancellation: operations.CancelEdit) -> None:
 
 
 def release_ranch(ranch: RanchModel, release: operations.ReleaseRanch) -> None:
-    move = ranch.create_move(release.label, None, ranch.now_s)._replace(release_label=release.label)
-    for key in ranch.herd_keys.values():
+    release_herds(ranch, release.label, ranch.herd_keys.values())
+
+
+def release_herds(ranch: RanchModel, label: str, keys: Collection[str]) -> None:
+    move = ranch.create_move(label, None, ranch.now_s)._replace(release_label=label)
+    for key in keys:
         _insert_move(ranch, key, move, "cancel")
-    ranch.timelines |= {collar.timeline_key: () for collar in ranch.collars.values()}
+    ranch.timelines |= {each.timeline_key: () for each in ranch.collars.values() if each.herd_key in keys}

@@ -177,6 +177,7 @@ def replace_collar(ranch: RanchModel, replacement: operations.ReplaceCollar) -> 
             dev_eui == replacement.old_dev_eui
             or ranch.collars[dev_eui].animal_id
             or ranch.get_due_fence(dev_eui)
+            or copy_without_releases(ranch).get_due_fence(dev_eui)
         ):
             raise RefusalError("collar_in_use")
         del ranch.timelines[ranch.collars[dev_eui].timeline_key]

@@ -143,6 +143,9 @@ class RanchModel:
     def get_current_move(self, key: str) -> Move:
         return self.get_latest_move(key, self.now_s)
 
+    def is_released_by(self, label: str) -> bool:
+        return any(self.get_current_move(key).release_label == label for key in self.herd_keys.values())
+
     def list_live_moves(self, key: str) -> list[Move]:
         return [move for move in (self.get_current_move(key), *self.list_pending_moves(key)) if move.name]
 

@@ -43,28 +43,21 @@ def suspend_moves(ranch: RanchModel, label: str, key: str, moves: Timeline) -> N
 def restore_suspended_moves(ranch: RanchModel, change: Change) -> Change:
     """Suspend again what `change` dropped. Return it with the moves whose release is over in its deltas."""
     herd_keys = {collar.timeline_key: collar.herd_key for collar in ranch.collars.values()}
-    deltas = {key: _omit_dropped_moves(ranch, change, herd_keys.get(key, key), key) for key in change.deltas}
+    deltas = dict(change.deltas)
     for label, key, moves in change.suspended_drops:
         added, dropped = deltas.get(key, ((), ()))
         if key not in ranch.timelines or (added and set(added).isdisjoint(ranch.list_live_moves(key))):
             continue
         labels = list_active_releases(ranch, herd_keys.get(key, key))
-        if labels and (key in herd_keys or label in labels):
-            suspend_moves(ranch, labels[0] if key in herd_keys else label, key, moves)
-        suspended = (move for each in labels for move in _get_suspended_moves(ranch, each, key))
-        deltas[key] = Delta(added, dropped + _subtract_moves(moves, suspended))
+        if not labels:
+            deltas[key] = Delta(added, dropped + moves)
+        elif key in herd_keys:
+            suspend_moves(ranch, labels[0], key, moves)
+        else:
+            suspended = (move for each in labels for move in _get_suspended_moves(ranch, each, key))
+            missing = _subtract_moves(moves, [*suspended, *ranch.timelines[key]])
+            suspend_moves(ranch, label if label in labels else labels[0], key, missing)
     return change._replace(deltas=deltas)
-
-
-def _omit_dropped_moves(ranch: RanchModel, change: Change, herd_key: str, key: str) -> Delta:
-    """If `change` brought a release back, its undo restores no earlier move that was dropped since."""
-    added, dropped = change.deltas[key]
-    releases = [move for move in change.deltas.get(herd_key, Delta((), ())).added if move.release_label]
-    earlier = tuple(move for move in dropped if any(move.sequence < each.sequence for each in releases))
-    suspended = (
-        move for each in releases for move in _get_suspended_moves(ranch, each.release_label or "", key)
-    )
-    return Delta(added, _subtract_moves(dropped, _subtract_moves(earlier, suspended)))
 
 
 def _subtract_moves(moves: Timeline, others: Iterable[Move]) -> Timeline:

@@ -1,7 +1,7 @@
 """Operations that revert a change. Each function modifies `ranch`."""
 
 from cuesta.checker.model import operations
-from cuesta.checker.model.edits import apply_policy, drop_unused_transits
+from cuesta.checker.model.edits import apply_policy, drop_unused_transits, release_herds
 from cuesta.checker.model.state import (
     Change,
     Delta,
@@ -14,7 +14,25 @@ from cuesta.checker.model.suspensions import restore_suspended_moves
 
 
 def undo_change(ranch: RanchModel, undo: operations.UndoChange) -> None:
-    _revert_change(ranch, _get_change(ranch, undo.change_label))
+    change = _get_change(ranch, undo.change_label)
+    if not _repeat_release(ranch, change, undo.label):
+        _revert_change(ranch, change)
+
+
+def _repeat_release(ranch: RanchModel, change: Change, label: str) -> bool:
+    """If `change` undid a release, release those of its herds that have no later fence, and return True."""
+    releases = [
+        (key, move) for key, delta in change.deltas.items() for move in delta.dropped if move.release_label
+    ]
+    keys = {
+        key
+        for key, move in releases
+        if key in ranch.timelines and ranch.get_current_move(key).sequence < move.sequence
+    }
+    if releases and not keys:
+        raise RefusalError("superseded")
+    release_herds(ranch, label, keys)
+    return bool(keys)
 
 
 def undo_herd_change(ranch: RanchModel, undo: operations.UndoHerdChange) -> None:
@@ -42,6 +60,8 @@ def _select_herd_change(ranch: RanchModel, herd_id: str) -> Change:
 
 def undo_edit(ranch: RanchModel, undo: operations.UndoEdit) -> None:
     change = _get_change(ranch, undo.edit_name.partition(".")[0])
+    if _repeat_release(ranch, change, undo.label):
+        return
     before = ranch.copy()
     if change.is_plan:
         deltas = {
@@ -61,6 +81,8 @@ def undo_edit(ranch: RanchModel, undo: operations.UndoEdit) -> None:
 
 def protect_later_moves(before: RanchModel, ranch: RanchModel, undo: operations.Operation) -> None:
     """Refuse an undo that has not been reviewed, if it drops a later move of another author."""
+    if ranch.is_released_by(undo.label):
+        return
     if isinstance(undo, operations.UndoEdit):
         change = before.changes[undo.edit_name.partition(".")[0]]
     elif isinstance(undo, operations.UndoChange):

@@ -13,6 +13,7 @@ from cuesta.domain import regrouping
 from cuesta.domain.collar_keys import NO_CONSENT, KeyConsent
 from cuesta.domain.regrouping import Regrouping
 from cuesta.domain.state import PlanState
+from cuesta.domain.suspensions import resume_plans
 from cuesta.domain.timelines import FORMER_MOVE_KEY, Move, digest_fence
 from cuesta.storage.collars.ear_tags import check_ear_tags, resolve_collar
 from cuesta.storage.collars.key_changes import admit_keys
@@ -125,9 +126,13 @@ async def replace_collar(
     old = rows[dev_eui]
     new = rows.get(new_dev_eui)
     before = after = await load_collar_plans(ranch, list(rows))
-    if old["replaced_by"] != new_dev_eui:  # Otherwise this is a retry without an idempotency key.
+    is_on_same_animal = new and new["cohort_id"] and new["animal_id"] == old["animal_id"]
+    if not (old["replaced_by"] == new_dev_eui and is_on_same_animal):  # Otherwise this request is a retry.
         await resolve_collar(ranch, dev_eui)
-        if new and new["cohort_id"] and (new["animal_id"] or regrouping.has_due_fence(before, new_dev_eui)):
+        has_fence = any(
+            regrouping.has_due_fence(each, new_dev_eui) for each in (before, resume_plans(before))
+        )
+        if new and new["cohort_id"] and (new["animal_id"] or has_fence):
             raise ConflictError(
                 f"collar {new_dev_eui} is in use in herd {new['herd_id']!r}; retire it first if it is free",
                 "collar_in_use",

@@ -75,7 +75,15 @@ async def save_plan(
 
 async def release_ranch(ranch: LockedRanch, submission: Submission) -> Outcome:
     before = await load_plans(ranch)
-    outcome = await save_change(ranch, submission, "release", before, editing.release_ranch(before))
+    return await release_herds(ranch, submission, before, before.herds.keys())
+
+
+async def release_herds(
+    ranch: LockedRanch, submission: Submission, before: PlanState, herd_keys: Set[str]
+) -> Outcome:
+    outcome = await save_change(
+        ranch, submission, "release", before, editing.release_herds(before, herd_keys)
+    )
     details = {"author": submission.author}
     event = NewEvent(ranch.ranch_id, "ranch_released", ranch.now, None, outcome.edits[0].edit_id, details)
     await append_events(ranch.connection, [event])

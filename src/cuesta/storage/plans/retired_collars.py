@@ -10,7 +10,6 @@ from math import inf
 from cuesta.domain.change_sets import ChangeKind
 from cuesta.domain.reverting import find_release_id
 from cuesta.domain.state import PlanState
-from cuesta.domain.timelines import get_due_move
 from cuesta.risk.warnings import Finding, Risk
 from cuesta.storage.collars.collar_states import IS_RESTORED, RELEASE_VERSION
 from cuesta.storage.edits.edit_records import Edit
@@ -53,8 +52,8 @@ async def update_retired_collars(
     ranch: LockedRanch, kind: ChangeKind, before: PlanState, after: PlanState, edits: Sequence[Edit]
 ) -> list[Finding]:
     """Apply a change to the ranch's retired collars, and return what it means for them."""
-    if release := edits[0] if kind == "release" else _find_restored_release(before, after, edits):
-        return await _release_collars(ranch, release)
+    if kind == "release":
+        return await _release_collars(ranch, edits[0])
     if kind in ("retirement", "replacement"):
         return await _assess_retirement(ranch, before, after)
     if kind == "undo" and find_release_id(before) and not find_release_id(after):
@@ -77,16 +76,6 @@ async def keep_release(ranch: LockedRanch, before: PlanState, after: PlanState, 
     version = after.last_version + 1
     await _assign_release(ranch, version, release.edit_id, dev_eui)
     return replace(after, last_version=version)
-
-
-def _find_restored_release(before: PlanState, after: PlanState, edits: Sequence[Edit]) -> Edit | None:
-    """Return one of `edits` that gives a herd a release back which had been undone."""
-    for edit in edits:
-        if edit.herd_key:
-            move = get_due_move(after.herds[edit.herd_key].moves, after.now)
-            if move.release_id and all(each.key != move.key for each in before.herds[edit.herd_key].moves):
-                return edit
-    return None
 
 
 async def _assign_release(ranch: LockedRanch, version: int, edit_id: str, dev_eui: str | None) -> list[str]:

@@ -20,7 +20,7 @@ from cuesta.storage.plans.change_records import (
     fetch_patches,
     list_changes_to_undo,
 )
-from cuesta.storage.plans.editing import check_herd_version
+from cuesta.storage.plans.editing import check_herd_version, release_herds
 from cuesta.storage.plans.loading import load_collar_plans, load_plans
 from cuesta.storage.plans.restating import restate_due_fences
 from cuesta.storage.plans.saving import save_change
@@ -66,6 +66,8 @@ async def undo_edit(
     query = "SELECT change_id FROM changes WHERE change_id = $1 AND kind <> 'plan'"
     change_id = await ranch.connection.fetchval(query, edit.change_id)
     patch = (await fetch_patches(ranch, [change_id])).get(change_id) or build_edit_patch(before, edit_id)
+    if released_keys := reverting.list_herds_to_release(before, patch):
+        return await release_herds(ranch, submission, before, released_keys)
     if edit.kind == "release":
         scheduled_moves = scheduled_moves or "keep"
     herd_keys = {edit.herd_key} if edit.is_copy and edit.herd_key else _select_herds(before, patch, edit.kind)
@@ -90,6 +92,8 @@ async def undo_change(
     if (patch := (await fetch_patches(ranch, [change_id])).get(change_id)) is None:
         raise ConflictError(f"a change of kind {change.header.kind} cannot be undone", "not_undoable")
     before = await load_plans(ranch, herd_ids)
+    if released_keys := reverting.list_herds_to_release(before, patch):
+        return await release_herds(ranch, submission, before, released_keys)
     after = amending.revert_change(before, patch, _select_herds(before, patch, change.header.kind), "keep")
     findings = await _protect_later_moves(ranch, submission, change_id, _list_lost_transits(before, after))
     draft = EditDraft(kind="undo", urgent=change.summary.is_urgent)
