@@ -41,3 +41,7 @@ Of the first 340 fresh sequences on a large machine, 11 failed.
 | 9063032, an earlier sequence | A herd omitted a suspended pen, because the same edit applied to another of its collars | Pens are compared for each collar |
 | 22000026, 22100118, 22200014, 22200018 | After a restore, a silent collar no longer blocks a cancellation, so its `due_version` rises | The model follows the manual, and instead requires that the collar never activates that version |
 | 22000059 | The model expected `not_entered` after a delayed escape that no return followed | It expects `escaped`, as the manual says |
+
+Of the next 225, seed 23000046 failed with a missing handover from A to B. A fragment that had waited in the queue held
+two moves, C and then B, and the collar activated both at once. The walk to C had been announced, but the judge saw only A
+and B. It now counts the warning of a fence that the collar has passed through, as it would if it had observed that fence.

@@ -138,6 +138,7 @@ class Device:
             supports_handover=self.firmware.capabilities.handover,
             is_protocol_1=not self.firmware.is_protocol_2,
             follows_removal=self._activated_fences[-2:-1] == [NO_FENCE],
+            preceding_geometry=next(map(convert_to_geojson, self._activated_fences[-2:-1]), None),
             is_off_plan=self.is_off_plan,
         )
 

@@ -130,6 +130,12 @@ class ContainmentJudge:
         animal.gap = _Gap(
             origin, destination, list(self.hazards.values()), is_announced=bool(codes & UNFENCED_CODES)
         )
+        # One body can make a collar pass through a fence between two observations. Its walk starts the gap.
+        if (passed := observation.preceding_geometry) not in (None, origin):
+            animal.gap.is_announced |= any(
+                each.codes & UNFENCED_CODES and each.time_s <= observation.time_s
+                for each in animal.announcements.list_transitions(passed)
+            )
         if animal.gap.is_announced or len(previous.open_geometries) >= _MAX_OPEN_FENCE_COUNT:
             return []
         joins = any(
