@@ -22,12 +22,21 @@
 refund needs the process that made the charge. Leases divide only what the spent charges leave. Each node deducts the assumed ones when it pays, which is safe
 because the later of two grants includes the earlier lease.
 
+## Wrong guesses
+
+A reviewer tried the first version on ChirpStack 4.20.2, and found two defects.
+
+- **The counts by data rate are not frame counts.** The server adds 1 for each statistics message. The remaining frames counted as SF12, so 56 frames at SF7 blocked a release. Both of
+  our models shared the mistake. The counts are now lower bounds, and an unused rate is ruled out. The log now also helps if it is short, and with a broker, whose frames use only one sub-band.
+- **A `txack` never comes to a ranch that is blocked.** A new or upgraded ranch had no known sender, so a full distant gateway stopped its fences. A node now asks the API whether the gateway
+  is private. Trusting the better gateway, as a release does, would have brought back the excess beside a private one.
+
 ## What has no fix
 
 Take a gateway without readable records, and 14 uplinks at SF12 of devices whose counters cannot be read. In one history none was answered. In the other, each got
 MAC commands, and the allowance is spent. Every webhook and response is equal. A release must be sent in the first, and breaks the law in the second. The same
 pair exists after [a restore](airtime-after-restore.md), and behind The Things Stack without enforcement, whose events name no gateway. With statistics but no log,
-the two histories have equally many frames, of 51 and of 242 bytes. With another tenant's private gateway, they differ in which gateway will send the first frame.
+the two histories have equally many frames, of different lengths or data rates. With another tenant's private gateway, they differ in which gateway will send the first frame.
 
 Animals that cannot be released are the greater harm, so the release is sent, and `check` fails for each of these networks. Fences always wait.
 
@@ -45,7 +54,7 @@ Two cases remain with a passing check:
 | Statistics also refund the backend's own reservations | The bridge counts a frame by its acknowledgement, so a lost one would hide a frame. |
 | Lease all that a failover can need | A crash looks like a failover, and would block the gateway for 11 minutes. Hence the quarter. |
 
-**Cost.** Two nullable columns for charges and one for links. A busy gateway with assumptions costs a `GetMetrics` every 30 s, and a log read every 10 minutes.
+**Cost.** Two nullable columns for charges and one for links. A busy gateway with assumptions costs a `GetMetrics` every 30 s, and a log read every 90 s to 10 minutes.
 After a restore without a long log, fences wait longer on a gateway that has sent many fast frames. A crash during a slow rollout loses a larger lease.
 
 **Tests.** `test_only_a_release_disregards_assumed_airtime_and_only_without_records` and its neighbours in `tests/storage/test_airtime.py`,

@@ -1,6 +1,6 @@
 """P7, PLAN14: behind ChirpStack, airtime that no webhook shows stops fences, but no idle gateway's release.
 
-CONTROL=1 omits the restart, the restore or the loss of webhooks.
+CONTROL=1 omits the restart, the restore, the loss of webhooks or the neighbour.
 """
 
 import pytest
@@ -64,3 +64,13 @@ def test_answers_to_uplinks_whose_webhooks_are_lost_are_charged_before_the_next_
         site.send_round(sensors, spacing_s=1.8, min_duration_s=40, is_webhook_lost=not IS_CONTROL)
         site.run_rollout(build_polygon(), max_round_count=1, spacing_s=3.3)
         assert_no_violations(site.find_violations())
+
+
+def test_a_full_distant_gateway_does_not_delay_the_first_fence_of_a_ranch():
+    with start_cluster(mock_class=RecordingChirpStackMock) as cluster:
+        site, neighbour = Site(cluster, 2), Site(cluster, 13)
+        for device in () if IS_CONTROL else site.devices:
+            device.receptions = [(site.gateway_id, 5.0), (neighbour.gateway_id, -18.0)]
+        neighbour.run_rollout(build_polygon(), max_round_count=1, spacing_s=3.3)
+        site.ranch.save_edit(build_paddock(0))
+        assert_no_violations([] if deliver_fence(site, build_paddock(0)) else ["the fence did not arrive"])

@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock, Mock
 from uuid import uuid4
 
 import pytest
+from msgspec import structs
 
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.operations import after_restore
@@ -267,10 +268,39 @@ async def test_frames_from_before_a_restore_count_as_the_longest_unless_they_are
     assert bool(count) == is_sent
 
 
-async def test_the_frame_log_does_not_free_the_airtime_of_group_frames(database):
+@pytest.mark.parametrize("has_broker", [False, True])
+async def test_the_frame_log_does_not_free_the_airtime_of_group_frames(database, has_broker):
     await finish_archive_restore(database)
-    log = build_sf7_log(4000, 0)
-    assert await measure_and_send(Process(database), 90, build_sf7_hour(250), log=log, has_broker=True) == 0
+    process = Process(database)
+    sub_band = EU868.get_sub_band(EU868.rx2_frequency_hz)
+    process.account = AirtimeAccount("hill", sub_band, is_enforced=False, is_leased=True)
+    hour = GatewayHour(1800, 500, 900, {EU868.rx2_frequency_hz: 900}, {3: 60})
+    count = await measure_and_send(process, 90, hour, log=build_sf7_log(4000, 0), has_broker=has_broker)
+    assert bool(count) != has_broker
+
+
+@pytest.mark.parametrize(
+    ("is_release", "counts_by_data_rate", "log", "is_sent"),
+    [
+        (False, {5: 2}, None, True),
+        (False, {5: 2, 0: 3}, None, False),
+        (False, {5: 2, 0: 3}, build_sf7_log(2100, 56), True),
+        (True, {5: 2, 0: 3}, None, True),
+    ],
+)
+async def test_counts_by_data_rate_are_only_lower_bounds(
+    database, is_release, counts_by_data_rate, log, is_sent
+):
+    await finish_archive_restore(database)
+    hour = structs.replace(build_sf7_hour(59), counts_by_data_rate=counts_by_data_rate)
+    count = await measure_and_send(Process(database, is_release), 90, hour, log=log, has_broker=True)
+    assert bool(count) == is_sent
+
+
+async def test_a_release_counts_logged_frames_that_are_longer_than_the_statistics_suggest(database):
+    await finish_archive_restore(database)
+    log = build_sf7_log(4000, 90, payload_bytes=242)
+    assert await measure_and_send(Process(database, is_release=True), 90, build_sf7_hour(90), log=log) == 0
 
 
 async def test_airtime_for_lost_leases_is_freed_once_they_have_expired(database):

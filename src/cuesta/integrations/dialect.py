@@ -45,6 +45,8 @@ class RecordsApi(Protocol):
 
     async def fetch_gateway_log(self, gateway_id: str) -> GatewayLog: ...
 
+    async def fetch_gateway_use(self, gateway_id: str, dev_eui: str) -> bool: ...
+
 
 class Adapter(NamedTuple):
     parse_webhook: WebhookParser

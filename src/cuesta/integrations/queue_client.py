@@ -161,6 +161,10 @@ class QueueClient:
         api = cast(RecordsApi, self._get_server(ranch_id, purpose="records").api)
         return await api.fetch_gateway_log(gateway_id)
 
+    async def fetch_gateway_use(self, ranch_id: str, gateway_id: str, dev_eui: str) -> bool:
+        api = cast(RecordsApi, self._get_server(ranch_id, purpose="records").api)
+        return await api.fetch_gateway_use(gateway_id, dev_eui)
+
     def _get_server(self, ranch_id: str, purpose: str = "queues") -> _Server:
         url = self._urls.get_url(ranch_id)
         if url is None:

@@ -1,6 +1,6 @@
 """A network server's own records of its downlinks. Timestamps are on its clock."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from math import inf
 
 from msgspec import Struct, structs
@@ -91,16 +91,29 @@ class GatewayHour(Struct, frozen=True):
     uplink_count: int
     downlink_count: int
     counts_by_frequency: dict[int, int]  # This counts downlinks by frequency.
-    counts_by_data_rate: dict[int, int]  # This counts downlinks by the region's data rate index.
+    # The key is the region's data rate index. ChirpStack counts the statistics messages that name a data
+    # rate, so each value is only a lower bound on its downlinks.
+    counts_by_data_rate: dict[int, int]
 
-    def compute_max_airtime_s(self, region: Region, sub_band: SubBand, max_payload_bytes: int) -> float:
-        """Assume that the downlinks in `sub_band` were the slowest of all, and as long as possible."""
+    def count_downlinks(self, sub_band: SubBand | None = None) -> int:
         other_count = sum(
             count
             for frequency_hz, count in self.counts_by_frequency.items()
-            if not sub_band.min_frequency_hz <= frequency_hz <= sub_band.max_frequency_hz
+            if sub_band and not sub_band.min_frequency_hz <= frequency_hz <= sub_band.max_frequency_hz
         )
-        total_count = max(self.downlink_count, sum(self.counts_by_frequency.values()))
+        return max(self.downlink_count, sum(self.counts_by_frequency.values())) - other_count
+
+    def compute_airtime_s(
+        self,
+        region: Region,
+        sub_band: SubBand,
+        max_payload_bytes: int,
+        select_airtime: Callable[[list[float]], float],
+    ) -> float:
+        """Assume that the downlinks in `sub_band` were the slowest of all, and as long as possible.
+
+        For a downlink without a known data rate, `select_airtime` chooses among the rates that were used.
+        """
         max_airtimes_s = {
             encode_downlink_data_rate(data_rate): compute_downlink_airtime_s(
                 min(payload_limit, max_payload_bytes), data_rate
@@ -111,5 +124,6 @@ class GatewayHour(Struct, frozen=True):
         airtimes_s = []
         for index, airtime_s in max_airtimes_s.items():
             airtimes_s += [airtime_s] * self.counts_by_data_rate.get(index, 0)
-        airtimes_s += [max(max_airtimes_s.values())] * (total_count - len(airtimes_s))
-        return sum(sorted(airtimes_s, reverse=True)[: total_count - other_count])
+        unknown_s = select_airtime(airtimes_s) if airtimes_s else max(max_airtimes_s.values())
+        airtimes_s += [unknown_s] * (self.count_downlinks() - len(airtimes_s))
+        return sum(sorted(airtimes_s, reverse=True)[: self.count_downlinks(sub_band)])

@@ -145,6 +145,13 @@ class NetworkServer:
             self._tasks.record_failure("fetch_gateway_log", error, ranch_id=ranch_id)
             return None
 
+    async def fetch_gateway_use(self, ranch_id: str, gateway_id: str, dev_eui: str) -> bool | None:
+        """Return None if the server does not say, as for another tenant's gateway. That is no failure."""
+        try:
+            return await self._queues.fetch_gateway_use(ranch_id, gateway_id, dev_eui)
+        except NetworkServerError:
+            return None
+
     async def aclose(self) -> None:
         for probe in self.probes.values():
             probe.close()

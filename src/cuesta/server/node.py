@@ -15,7 +15,7 @@ from cuesta.integrations.dialect import Dialect
 from cuesta.server.connections.inbound import InboundConnections
 from cuesta.server.connections.messages import PLACEMENT_PROCEDURE, Hints, NodeAddress, NodeStatus
 from cuesta.server.connections.outbound import ConnectionSettings, build_unavailable_error
-from cuesta.server.gateways import leases, links, measurements
+from cuesta.server.gateways import leases, links, measurements, senders
 from cuesta.server.gateways.counter_reads import OVERDUE_READ_INTERVAL_S, CounterReads
 from cuesta.server.membership import coordinator
 from cuesta.server.membership.dependencies import DATABASE, PROBE_INTERVAL_S, Dependencies
@@ -293,6 +293,7 @@ class Node:
             (self._health_monitor.check_next_ranch, HEALTH_INTERVAL_S),
             (self._leases.report_airtime, leases.REPORT_INTERVAL_S),
             (self._counter_reads.read_overdue_devices, OVERDUE_READ_INTERVAL_S),
+            (self._look_up_senders, senders.LOOKUP_INTERVAL_S),
             (self._measure_airtime, measurements.MEASUREMENT_INTERVAL_S),
             (self._links.write_new_links, links.NEW_LINK_INTERVAL_S),
             (self._links.poll_store, links.POLL_INTERVAL_S),
@@ -424,6 +425,9 @@ class Node:
 
     async def _check_foreign_versions(self) -> None:
         await check_foreign_versions(self.database, self.ranches, self.clock)
+
+    async def _look_up_senders(self) -> None:
+        await senders.look_up_senders(self.settings.delivery, self.ranches, self.network_server)
 
     async def _measure_airtime(self) -> None:
         await measurements.measure_airtime(

@@ -61,7 +61,18 @@ class GatewayService(api.GatewayServiceServicer):
             and request.gateway_id not in self.server.silent_gateway_ids
         ]
         hours = range(request.start.seconds // 3600, request.end.seconds // 3600 + 1)
-        counts = Counter((each.time.seconds // 3600, *key) for each in entries for key in list_datasets(each))
+        # uplink/stats.rs counts a data rate once for each statistics message, which covers 30 s.
+        samples = {
+            (
+                each.time.seconds // 3600,
+                name,
+                label,
+                each.time.seconds // 30 if name == "tx_packets_per_dr" else index,
+            )
+            for index, each in enumerate(entries)
+            for name, label in list_datasets(each)
+        }
+        counts = Counter(each[:3] for each in samples)
         response = api.GetGatewayMetricsResponse()
         for name, label in {
             ("rx_packets", "rx_count"),

@@ -54,6 +54,9 @@ class ChirpStackQueueApi:
     async def fetch_gateway_log(self, gateway_id: str) -> GatewayLog:
         return await records.fetch_gateway_log(self._open_records_api(), gateway_id)
 
+    async def fetch_gateway_use(self, gateway_id: str, dev_eui: str) -> bool:
+        return await records.fetch_gateway_use(self._open_records_api(), gateway_id, dev_eui)
+
     async def aclose(self) -> None:
         self._client.close()
         self._counter_client.close()

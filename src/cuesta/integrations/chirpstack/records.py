@@ -137,3 +137,24 @@ async def fetch_gateway_hours(
 
 def _read_counts(metric: Any, index: int) -> dict[int, int]:
     return {int(dataset.label): int(dataset.data[index]) for dataset in metric.datasets}
+
+
+async def fetch_exclusive_tenant_id(server: ChirpStackApi, gateway_id: str) -> str | None:
+    """Return the only tenant whose downlinks the gateway sends, or None if it sends those of all."""
+    request = api.GetGatewayRequest(gateway_id=gateway_id)
+    gateway = (await server.send_request(api.GatewayServiceStub(server.channel).Get, request)).gateway
+    request = api.GetTenantRequest(id=gateway.tenant_id)
+    tenant = (await server.send_request(api.TenantServiceStub(server.channel).Get, request)).tenant
+    return gateway.tenant_id if tenant.private_gateways_down else None
+
+
+async def fetch_gateway_use(server: ChirpStackApi, gateway_id: str, dev_eui: str) -> bool:
+    """Return whether the server may send the device's downlinks through the gateway."""
+    if (tenant_id := await fetch_exclusive_tenant_id(server, gateway_id)) is None:
+        return True
+    device = (
+        await server.send_request(server.devices.Get, api.GetDeviceRequest(dev_eui=dev_eui.lower()))
+    ).device
+    request = api.GetApplicationRequest(id=device.application_id)
+    response = await server.send_request(api.ApplicationServiceStub(server.channel).Get, request)
+    return bool(response.application.tenant_id == tenant_id)

@@ -7,7 +7,6 @@ from contextlib import suppress
 from typing import TypeVar
 
 import msgspec
-from chirpstack_api import api
 
 from cuesta.integrations.chirpstack import records
 from cuesta.integrations.chirpstack.api import ChirpStackApi
@@ -51,14 +50,14 @@ async def check_records(server: ChirpStackApi, tenant_id: str, dev_euis: Sequenc
 
     gateway_ids = sorted(heard_timestamps)
     counts = await _fetch_each(count_uplinks, gateway_ids)
-    skipped = await _fetch_each(lambda each: _is_skipped(server, tenant_id, each), gateway_ids)
+    owner_ids = await _fetch_each(lambda each: records.fetch_exclusive_tenant_id(server, each), gateway_ids)
     results = []
     if missing_ids := [each for each in gateway_ids if not counts.get(each)]:
         value = f"missing or unreadable for {_name_gateways(missing_ids)}"
         results.append(Finding("Gateway statistics", "change", value, _STATISTICS_ADVICE))
     else:
         results.append(Finding("Gateway statistics", "ok", f"readable for {_name_gateways(gateway_ids)}"))
-    if skipped_ids := [each for each in gateway_ids if skipped.get(each)]:
+    if skipped_ids := [each for each in gateway_ids if owner_ids.get(each) not in (None, tenant_id)]:
         results.append(Finding("Private gateways", "change", _name_gateways(skipped_ids), _PRIVACY_ADVICE))
     if counts:
         busiest_id = max(counts, key=counts.__getitem__)
@@ -88,20 +87,6 @@ async def _fetch_heard_timestamps(server: ChirpStackApi, dev_euis: Sequence[str]
         for entry in sorted((each for log in logs.values() for each in log), key=records.get_timestamp)
         for reception in msgspec.json.decode(entry.body).get("rx_info", ())
     }
-
-
-async def _is_skipped(server: ChirpStackApi, tenant_id: str, gateway_id: str) -> bool:
-    """Return whether the server never sends the downlinks of `tenant_id` through the gateway."""
-    request = api.GetGatewayRequest(gateway_id=gateway_id)
-    owner_id = (
-        await server.send_request(api.GatewayServiceStub(server.channel).Get, request)
-    ).gateway.tenant_id
-    if owner_id == tenant_id:
-        return False
-    response = await server.send_request(
-        api.TenantServiceStub(server.channel).Get, api.GetTenantRequest(id=owner_id)
-    )
-    return bool(response.tenant.private_gateways_down)
 
 
 async def _check_gateway_log(server: ChirpStackApi, gateway_id: str, uplink_count: int) -> Finding:

@@ -36,7 +36,8 @@ class Measurement(Struct, frozen=True):
 
     measured_at: float = -inf
     max_charges: list[Charge] | None = None  # This is an upper bound.
-    # These are the frames that the record lists. One without a length counts as the longest fragment.
+    # These are the frames that the record lists. One without a length counts as the longest fragment, and one
+    # without a data rate as the fastest that was used.
     listed_charges: list[Charge] = []
     is_complete: bool = False  # The record lists every frame of the last hour.
 
@@ -65,13 +66,12 @@ class Assumptions:
         spent = self._list_spent_charges(now)
         assumed = self.own.list_charges(now) + self.others.list_charges(now)
         measurements = self.measurements.values()
-        if is_release and not any(each.is_complete for each in measurements):
-            return min(
-                total_s, max(_subtract_spent(each, each.listed_charges, spent, now) for each in measurements)
-            )
-        return min(
-            total_s, *(self._bound_airtime_s(each, spent, assumed, now, is_release) for each in measurements)
-        )
+        bound_s = min(self._bound_airtime_s(each, spent, assumed, now, is_release) for each in measurements)
+        if is_release:
+            log = self.measurements.get("log", Measurement())
+            logged_s = _subtract_spent(log, log.listed_charges, spent, now)
+            bound_s = max(bound_s, logged_s) if any(each.is_complete for each in measurements) else logged_s
+        return min(total_s, bound_s)
 
     def _has_lost_charges(self, now: float) -> bool:
         return now < self.lost_at + LEASE_CHARGE_DURATION_S

@@ -139,8 +139,9 @@ class GatewayLink(Struct):
     last_seen_at: float = 0.0
     # This is the time of the latest uplink for which the gateway was the first choice.
     last_preferred_at: float = 0.0
-    # This says whether the latest conclusive sent event showed that the server uses the gateway, or skips it.
+    # This says whether the server uses the gateway or skips it, by its API or the latest conclusive event.
     is_sender: bool | None = None
+    sender_requested_at: float = -inf  # This time is on the monotonic clock.
     pending_collar_count: int = 0
     pending_fragment_count: int = 0
 

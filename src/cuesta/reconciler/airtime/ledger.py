@@ -34,6 +34,7 @@ _LOOKAHEAD_FRAME_COUNT = 4  # An account rarely pays for more frames between two
 _BUSY_FRACTION = 0.5
 _MIN_MEASURED_FRACTION = 0.05  # Less assumed airtime than this fraction of the limit causes no measurement.
 _MEASUREMENT_INTERVALS_S: dict[RecordKind, float] = {"statistics": 30.0, "log": 600.0}
+_MIN_LOG_INTERVAL_S = 90.0  # This applies while the assumptions alone make an account busy.
 
 
 class AirtimeAccount:
@@ -97,15 +98,19 @@ class AirtimeAccount:
     def needs_measurement(self, kind: RecordKind, now: float) -> bool:
         assumptions = self.assumptions
         previous = assumptions.measurements.get(kind)
+        assumed_s = assumptions.compute_airtime_s(now)
+        interval_s = _MEASUREMENT_INTERVALS_S[kind]
+        if assumed_s > _BUSY_FRACTION * self._limit_s:
+            interval_s = min(interval_s, _MIN_LOG_INTERVAL_S)
         return (
             self._is_measurable
             and (
                 previous is None
-                or now >= previous.measured_at + _MEASUREMENT_INTERVALS_S[kind]
+                or now >= previous.measured_at + interval_s
                 or previous.measured_at < assumptions.lost_at + STATISTICS_DELAY_S
             )
             and now >= assumptions.lost_at + STATISTICS_DELAY_S
-            and assumptions.compute_airtime_s(now) > _MIN_MEASURED_FRACTION * self._limit_s
+            and assumed_s > _MIN_MEASURED_FRACTION * self._limit_s
             and self.is_busy(now)
         )
 

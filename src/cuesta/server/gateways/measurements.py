@@ -1,6 +1,7 @@
 """Reads the network server's records of the gateways whose assumed airtime could delay a downlink."""
 
 import asyncio
+from collections.abc import Callable
 from math import inf
 
 from cuesta.domain.airtime import FRAME_CHARGE_DURATION_S, Charge
@@ -9,9 +10,10 @@ from cuesta.lorawan.duty_cycle import HOUR_S
 from cuesta.lorawan.regions import MAX_MAC_COMMAND_BYTES, REGIONS, SubBand
 from cuesta.lorawan.server_records import GatewayHour, GatewayLog
 from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES
-from cuesta.reconciler.airtime.assumptions import Measurement
+from cuesta.reconciler.airtime.assumptions import STATISTICS_DELAY_S, Measurement
 from cuesta.reconciler.airtime.charges import Charges
 from cuesta.reconciler.airtime.ledger import AirtimeAccount
+from cuesta.reconciler.groups.coverage import select_group_window
 from cuesta.reconciler.links.windows import find_window
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.server.network_server import NetworkServer
@@ -23,6 +25,7 @@ MEASUREMENT_INTERVAL_S = 2.0
 _MAX_CONCURRENT_GATEWAY_COUNT = 64  # Reading a frame log takes at least 5 s.
 # This long after the start of a clock hour, the statistics of a gateway that hears a collar have an uplink.
 _FIRST_UPLINK_TIMEOUT_S = 420.0
+_MAX_FRAME_AIRTIME_S = 2.8  # This is 51 bytes at SF12.
 
 
 async def measure_airtime(
@@ -46,24 +49,20 @@ async def measure_airtime(
             hours = await server.fetch_gateway_hours(ranch_id, gateway_id, now - FRAME_CHARGE_DURATION_S, now)
         if hours is None or _awaits_first_uplink(hours, now):
             return
-        statistics = {
-            each: _convert_statistics(settings, each.sub_band, hours, fragment_bytes, now)
-            for each in accounts
-        }
-        for account, measurement in statistics.items():
-            if measurement.is_complete:  # Otherwise a release would not wait for the log.
-                account.assumptions.measurements["statistics"] = measurement
+        if not (hours and hours[-1].uplink_count):
+            hours = []  # The gateway has just heard a collar, so it reports no statistics.
+        # The log can show more than a release takes from the statistics, so neither applies before the other.
         if any(each.needs_measurement("log", now) for each in accounts):
             async with slots:
                 log = await server.fetch_gateway_log(ranch_id, gateway_id)
-            for account, measurement in statistics.items():
-                # Group frames bypass the server, so then its log only adds to what the statistics count.
-                counted = measurement if server.has_broker else None
+            for account in accounts:
                 account.assumptions.measurements["log"] = _convert_log(
-                    settings, account.sub_band, log, counted, fragment_bytes, now, clock.get_time(ranch_id)
+                    settings, account.sub_band, log, hours, server.has_broker, now, clock.get_time(ranch_id)
                 )
-        for account, measurement in statistics.items():
-            account.assumptions.measurements["statistics"] = measurement
+        for account in accounts:
+            account.assumptions.measurements["statistics"] = _convert_statistics(
+                settings, account.sub_band, hours, fragment_bytes, now
+            )
 
     await asyncio.gather(*(measure_gateway(key, *value) for key, value in due.items()))
 
@@ -79,44 +78,54 @@ def _awaits_first_uplink(hours: list[GatewayHour], now: float) -> bool:
 def _convert_statistics(
     settings: DeliverySettings, sub_band: SubBand, hours: list[GatewayHour], fragment_bytes: int, now: float
 ) -> Measurement:
-    """A gateway that has just heard a collar, and has counted no uplink, reports no statistics."""
-    if not (hours and hours[-1].uplink_count):
+    if not hours:
         return Measurement(now)
+    region = REGIONS[settings.region]
+    return Measurement(
+        now,
+        _list_charges(
+            hours, lambda hour: hour.compute_airtime_s(region, sub_band, MAX_DOWNLINK_BYTES, max), now
+        ),
+        _list_charges(hours, lambda hour: hour.compute_airtime_s(region, sub_band, fragment_bytes, min), now),
+        is_complete=True,
+    )
 
-    def list_charges(payload_bytes: int) -> list[Charge]:
-        return [
-            (
-                min(hour.ends_at, now) + FRAME_CHARGE_DURATION_S,
-                hour.compute_max_airtime_s(REGIONS[settings.region], sub_band, payload_bytes),
-            )
-            for hour in hours
-        ]
 
-    return Measurement(now, list_charges(MAX_DOWNLINK_BYTES), list_charges(fragment_bytes), is_complete=True)
+def _list_charges(
+    hours: list[GatewayHour], compute_airtime_s: Callable[[GatewayHour], float], now: float
+) -> list[Charge]:
+    return [(min(hour.ends_at, now) + FRAME_CHARGE_DURATION_S, compute_airtime_s(hour)) for hour in hours]
 
 
 def _convert_log(
     settings: DeliverySettings,
     sub_band: SubBand,
     log: GatewayLog | None,
-    counted: Measurement | None,
-    fragment_bytes: int,
+    hours: list[GatewayHour],
+    has_broker: bool,
     requested_at: float,
     now: float,
 ) -> Measurement:
     """The last entry counts as sent at `now`, so no error of the server's clock ends a charge early."""
-    if log is None or (counted and not counted.is_complete):
+    # Group frames bypass the server, so each frame that the statistics count in their sub-band may be one.
+    group_window = select_group_window(settings)
+    has_group_frames = has_broker and group_window.sub_band == sub_band
+    if log is None or (has_group_frames and not hours):
         return Measurement(requested_at)
+    group_frame_s = group_window.compute_airtime_s(group_window.payload_limit) * has_group_frames
+    charges = Charges(_list_charges(hours, lambda hour: hour.count_downlinks(sub_band) * group_frame_s, now))
     offset_s = now - log.last_timestamp + FRAME_CHARGE_DURATION_S
-    charges = Charges(counted.listed_charges if counted else ())
+    counted_timestamp = log.last_timestamp - (now - requested_at) - STATISTICS_DELAY_S
+    unlogged_count = sum(hour.count_downlinks(sub_band) for hour in hours) if hours else inf
     for frame in log.downlinks:
         if (window := find_window(settings, frame.channel)) and window.sub_band == sub_band:
-            counted_s = window.compute_airtime_s(fragment_bytes) if counted else 0.0
-            airtime_s = max(window.compute_airtime_s(frame.payload_bytes) - counted_s, 0.0)
+            airtime_s = max(window.compute_airtime_s(frame.payload_bytes) - group_frame_s, 0.0)
             charges.add_charge(frame.timestamp + offset_s, airtime_s)
+            unlogged_count -= frame.timestamp <= counted_timestamp
     listed = charges.list_charges(now)
-    # Any airtime can have been spent just before the first entry.
+    # The frames that a short log lacks can have been the longest, just before its first entry.
     unlogged_until = log.first_timestamp + offset_s
+    unlogged_s = max(unlogged_count, 0) * _MAX_FRAME_AIRTIME_S
     return Measurement(
-        requested_at, [(unlogged_until, inf), *listed], listed, is_complete=unlogged_until <= now
+        requested_at, [(unlogged_until, unlogged_s), *listed], listed, is_complete=unlogged_until <= now
     )

@@ -45,6 +45,11 @@ def _refuse_multicast(request: MulticastRequest) -> QueueResponse:
     return QueueResponse(404)
 
 
+async def _refuse_method(message: Any, context: Any) -> None:
+    """The generated default would also log a traceback."""
+    await context.abort(grpc.StatusCode.UNIMPLEMENTED, "the simulator lacks this method")
+
+
 def serve_queue_api(
     dialect: str,
     key: str,
@@ -142,6 +147,7 @@ class _ChirpStackServer(_QueueServer):
         internal_service.StreamDeviceFrames = self._stream_frame_log
         gateway_service = api.GatewayServiceServicer()
         gateway_service.GetMetrics = self._get_metrics
+        gateway_service.Get = internal_service.StreamGatewayFrames = _refuse_method
         server = grpc.aio.server()
         api.add_GatewayServiceServicer_to_server(gateway_service, server)
         api.add_InternalServiceServicer_to_server(internal_service, server)
