@@ -255,6 +255,12 @@ async def test_interrupt_after_the_commit_does_not_hide_the_restore(
     assert "Restored 1 ranch" in capsys.readouterr().out
 
 
+def test_interrupted_restore_says_that_its_outcome_is_unknown(monkeypatch, tmp_path):
+    monkeypatch.setattr("cuesta.cli.operations.backup.run_operation", Mock(side_effect=KeyboardInterrupt))
+    with pytest.raises(CommandError, match="either all of the data or none"):
+        restore_database(tmp_path / "backup", "", True, FLEET_KEY.hex())
+
+
 async def test_damaged_backup_changes_nothing(database, ranch, backup_path):
     await ranch.save("cows", FENCE_B)
     data = bytearray(backup_path.read_bytes())

@@ -4,12 +4,13 @@ import sys
 import time
 from contextlib import suppress
 from datetime import timedelta
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from cuesta.cli.common.errors import CommandError
+from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.operations.direct_connection import DatabaseUrlOption, run_operation
 from cuesta.plurals import format_count
 from cuesta.server.settings import parse_key
@@ -51,11 +52,12 @@ def restore_database(
 ) -> None:
     """Restore a backup, and advance every version counter beyond any version issued since."""
     key = _parse_fleet_key(fleet_key)
-    manifest = run_operation(
-        database_url,
-        "Restoring",
-        lambda database: restore_backup(database, file, replace=replace, fleet_key=key),
-    )
+    restore = partial(restore_backup, path=file, replace=replace, fleet_key=key)
+    try:
+        manifest = run_operation(database_url, "Restoring", restore)
+    except KeyboardInterrupt:
+        message = "the restore was interrupted, and has replaced either all of the data or none; run it again"
+        raise CommandError(message, EXIT_FAILURE) from None
     print(f"Restored {_describe_contents(manifest)} from {manifest.taken_at:%Y-%m-%d %H:%M:%S %Z}.")
     print("Now run `cuesta after-restore`. Tokens, notifications and deliveries can be suspended until then.")
     sys.stdout.flush()
