@@ -2,6 +2,7 @@
 
 import pytest
 
+from cuesta.protocol.fence import Fence
 from cuesta.storage.collars.registration import retire_collar
 from cuesta.storage.collars.transfers import transfer_collar
 from cuesta.storage.plans.submissions import Submission
@@ -62,7 +63,7 @@ async def test_an_escape_from_before_a_transfer_stays_in_the_former_ranch(databa
     assert (escape.started_at, escape.ended_at) == (uplinks[0].received_at, transferred_at)
 
 
-@pytest.mark.parametrize("arrival_order", [(0, 1, 2), (2, 0, 1)])
+@pytest.mark.parametrize("arrival_order", [(0, 1, 2), (2, 0, 1), (1, 0, 2)])
 async def test_delayed_reports_of_a_walk_give_its_unfenced_period(ranch, arrival_order):
     collar = await start_collar(ranch)
     await collar.confirm_fence()
@@ -96,3 +97,33 @@ async def test_a_repeated_report_from_the_former_fence_raises_no_escape(ranch):
     await collar.send_reports()
     await collar.deliver_uplink(uplink)
     assert [each.version for each in await list_escapes(collar)] == [collar.version]
+
+
+async def test_a_slow_clock_gives_no_escape_to_the_former_animal(ranch):
+    collar = await start_reused_collar(ranch, clock_error_s=-600)
+    await collar.send_reports("escaped")
+    assert await collar.get_escape_state() == ("escaped", 1)
+
+
+async def test_an_escape_from_a_fence_that_the_new_animal_may_never_have_entered_is_uncertain(ranch):
+    collar = await start_reused_collar(ranch)
+    await collar.send_reports("escaped", count=2)
+    [escape] = await list_escapes(collar)
+    assert escape.is_uncertain
+
+
+async def test_a_reused_collar_in_the_fence_of_a_later_move_raises_no_escape(ranch):
+    collar = await start_reused_collar(ranch)
+    x, y = OUTSIDE
+    await ranch.save("cows", Fence((((x - 99, y - 99), (x + 99, y - 99), (x, y + 99)),)))
+    await collar.send_reports("escaped")
+    assert await list_escapes(collar) == []
+
+
+@pytest.mark.xfail(strict=True, reason="Without a fence, no position shows that the collar was carried.")
+async def test_a_reused_collar_raises_no_escape_in_a_herd_without_a_fence(ranch):
+    collar = await start_collar(ranch)
+    await ranch.run(retire_collar, COW_1)
+    await ranch.register(spares=[COW_1])
+    await collar.send_reports("escaped")
+    assert await list_escapes(collar) == []

@@ -136,11 +136,12 @@ def _log_report(
         observation.add_unsaved_report(report)
         return
     if not report.is_inside:  # Only the first report of a version can separate two escapes.
-        if report.version == observation.unenforced_version:
+        is_first = report.version != observation.unenforced_version
+        if is_delayed_walk(report) and (is_first or arrival in (Arrival.OLD, Arrival.LATE)):
+            observation.add_unsaved_report(report)
+        if not is_first:
             return
         observation.unenforced_version = report.version
-        if is_delayed_walk(report):
-            observation.add_unsaved_report(report)
     else:
         is_latest = arrival in (Arrival.HIGHEST, Arrival.LATEST)
         if not (is_latest and order.next_return_at):  # Another node can have handled the report before it.

@@ -3,8 +3,10 @@
 from collections.abc import Mapping, Sequence
 
 from asyncpg import Record
+from msgspec import structs
 
-from cuesta.protocol.fence import NO_FENCE, Fence, convert_to_degrees
+from cuesta.domain.report_order import MAX_WEBHOOK_LATENCY_S, have_equal_ages
+from cuesta.protocol.fence import Fence, convert_to_degrees
 from cuesta.protocol.records import ContainmentReport
 from cuesta.protocol.report import Containment
 from cuesta.storage.connection.database import Connection
@@ -16,7 +18,7 @@ _SELECT_WEARERS = f"""
     SELECT dev_eui, ranch_id, retired_at, reuse.*, (
         SELECT reported_version FROM contacts
         WHERE dev_eui = c.dev_eui AND containment >= {Containment.CONTAINED}
-    ) AS entered_version
+    ) AS entered_version, (SELECT versions[1] FROM cohorts WHERE cohort_id = c.cohort_id) AS due_version
     FROM collars c LEFT JOIN LATERAL (
         SELECT p.started_at, p.first_version, former.ranch_id AS former_ranch_id, former.ended_at
         FROM periods p JOIN periods former ON (former.dev_eui, former.index) = (p.dev_eui, p.index - 1)
@@ -47,46 +49,54 @@ async def select_own_reports(
     dev_euis = [dev_eui for dev_eui in reports if any(each.is_escaped for each in reports[dev_eui])]
     for row in await connection.fetch(_SELECT_WEARERS, dev_euis) if dev_euis else ():
         collar_reports = reports[row["dev_eui"]]
-        key = row["ranch_id"], row["first_version"] or 0
-        assignment = (await fetch_assignments(connection, {key})).get(key)
-        own_fence = assignment.fence if assignment else NO_FENCE
-        others = [
-            each
-            for each in collar_reports
-            if each.is_escaped and not _is_own(row, own_fence, each, collar_reports)
-        ]
-        own_reports[row["dev_eui"]] = [each for each in collar_reports if each not in others]
-        for report in others:
-            if event := await _record_former_escape(connection, row, report):
+        keys = {(row["ranch_id"], row[name] or 0) for name in ("first_version", "due_version")}
+        own_fences = [each.fence for each in (await fetch_assignments(connection, keys)).values()]
+        selected = []
+        for report in collar_reports:
+            if own_report := _select_own_report(row, own_fences, report, collar_reports):
+                selected.append(own_report)
+            elif _estimate_time(report, collar_reports) <= (row["ended_at"] or 0) and (
+                event := await _record_former_escape(connection, row, report)
+            ):
                 events.append(event)
+        own_reports[row["dev_eui"]] = selected
     return own_reports, events
 
 
-def _is_own(
-    row: Record, own_fence: Fence, escaped: ContainmentReport, reports: Sequence[ContainmentReport]
-) -> bool:
-    if row["retired_at"] and escaped.reported_at > row["retired_at"]:
-        return False
-    if row["started_at"] is None:
-        return True
-    if escaped.version >= row["first_version"]:  # A slow clock must not hide an escape from its own fence.
-        return row["first_version"] > 0 or bool(escaped.reported_at >= row["started_at"])
-    if escaped.reported_at < row["started_at"]:
-        return False
-    has_entered = row["entered_version"] == escaped.version or any(
-        each.is_inside and each.version == escaped.version and each.reported_at >= row["started_at"]
-        for each in reports
-    )
+def _estimate_time(report: ContainmentReport, reports: Sequence[ContainmentReport]) -> float:
+    """A timestamp that is as old as that of another report is from a slow clock, and was not delayed."""
+    is_prompt = any(each.digest != report.digest and have_equal_ages(each, report) for each in reports)
+    is_old = report.arrived_at - report.reported_at > MAX_WEBHOOK_LATENCY_S
+    return report.arrived_at if is_prompt and is_old else report.reported_at
+
+
+def _select_own_report(
+    row: Record, own_fences: Sequence[Fence], report: ContainmentReport, reports: Sequence[ContainmentReport]
+) -> ContainmentReport | None:
+    if not report.is_escaped:
+        return report
+    sent_at = _estimate_time(report, reports)
+    if row["retired_at"] and sent_at > row["retired_at"]:
+        return None
+    if row["started_at"] is None or 0 < row["first_version"] <= report.version:
+        return report
+    if sent_at < row["started_at"]:
+        return None
+    inside_reports = (each for each in reports if each.is_inside and each.version == report.version)
+    if row["entered_version"] == report.version or any(
+        _estimate_time(each, reports) >= row["started_at"] for each in inside_reports
+    ):
+        return report
     # The collar was carried out of its former fence only if it is now inside the animal's own one.
-    return has_entered or not (escaped.position and own_fence.rings and own_fence.contains(escaped.position))
+    if report.position and any(each.rings and each.contains(report.position) for each in own_fences):
+        return None
+    return structs.replace(report, is_time_estimated=True)  # This makes the escape uncertain.
 
 
 async def _record_former_escape(
     connection: Connection, row: Record, report: ContainmentReport
 ) -> NewEvent | None:
     """The log belongs to the present animal, so the escape lasts until the former one lost the collar."""
-    if report.reported_at > (row["ended_at"] or 0):
-        return None
     values = report.reported_at, row["ended_at"], report.version, report.position, report.digest
     if not await connection.fetchval(_INSERT_FORMER_ESCAPE, row["dev_eui"], *values):
         return None
