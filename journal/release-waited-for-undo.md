@@ -16,13 +16,15 @@ The undo has the priority `urgent_bulk`. It aborts ordinary work, and a release 
 not abort each other, because neither would finish.
 
 Aborting alone would have been worse than the bug: the undo starts again, and would revert the new release too. A herd's
-undo already had that mistake. Both now remember their target, and get 409 `plan_changed` if it has changed. A 503 would not
-do, because clients repeat it.
+undo already had that mistake. Both now get 409 `plan_changed` if such a change is above the ranch's version at their
+first attempt. A 503 would not do, because clients repeat it.
+
+The first version kept the undo's target in memory. A reviewer showed that nginx abandons an attempt after 6 s, so the
+aborted undo got 503, and its repetition reverted the release. The version is now committed before the undo starts.
 
 ## Cost
 
-Each of these undos reads its target once more. One that is aborted in its commit gets 503 `outcome_unknown`, and its
-repetition is a new request, which comes after the release unless it has `expected_changes`.
+Each of these undos takes one more commit. A repetition under a new key is a new request.
 
 ## Test
 

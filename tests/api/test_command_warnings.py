@@ -123,7 +123,7 @@ async def test_plan_command_fails_if_a_release_has_suspended_the_moves(run_as_fa
 async def test_plan_rotate_keeps_suspended_moves_and_plan_stop_drops_them(run_as_farmer, ranch):
     await run_as_farmer(ROTATE)
     await ranch.send_request("POST", "/release")
-    for command, is_suspended in [(ROTATE, True), ("plan stop heifers", False)]:
+    for command, is_suspended in [(ROTATE.replace("2090", "2091"), True), ("plan stop heifers", False)]:
         await run_as_farmer(command)
         assert ("Suspended by" in await run_as_farmer("plan show heifers")) == is_suspended
 

@@ -3,6 +3,7 @@
 import asyncio
 import threading
 from datetime import UTC, datetime, timedelta
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -10,6 +11,7 @@ from cuesta.server.api import attempts
 from cuesta.server.api.imports import collars
 from cuesta.storage.connection.database import TIMEOUT_S
 from cuesta.storage.connection.preemption import GRACE_PERIOD_S
+from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.maintenance import retention
 from cuesta.storage.plans import editing, reverting
 from cuesta.storage.ranches.transactions import write_ranch
@@ -79,6 +81,19 @@ async def test_a_release_aborts_an_undo_which_then_leaves_it_alone(ranch, start_
     await ranch.client.release_ranch()
     assert_problem(await task, 409, "plan_changed", "nothing was undone")
     assert (await ranch.client.get_herd(HERD_ID)).is_released
+
+
+@pytest.mark.parametrize("path", ["/release/undo", f"/herds/{HERD_ID}/undo"])
+async def test_a_repeated_undo_reverts_no_release_from_after_its_first_attempt(ranch, monkeypatch, path):
+    await ranch.move_herd()
+    await ranch.client.release_ranch()
+    request = "POST", path, None, {"Idempotency-Key": "undo"}
+    with monkeypatch.context() as patch:
+        patch.setattr(reverting, "save_change", AsyncMock(side_effect=StoreUnavailableError("timeout")))
+        assert (await ranch.send_request(*request)).status == 503
+    await ranch.client.release_ranch()
+    assert_problem(await ranch.send_request(*request), 409, "plan_changed", "nothing was undone")
+    assert (await ranch.send_request("POST", path, None, {"Idempotency-Key": "new"})).status == 201
 
 
 async def test_the_undo_of_a_release_starts_again_after_an_urgent_edit(ranch, start_stalled):

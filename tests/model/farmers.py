@@ -91,6 +91,15 @@ class Farmers:
             predict_model(predict_model(ranch.model, first), second)
         replies = await asyncio.gather(*map(self._send_beside, steps, requests, steps[::-1]))
         pairs = list(zip(steps, replies, strict=True))
+        if any(reply.json.get("kind") == "release" for reply in replies):
+            # An undo that began before this release is refused, so that it does not revert the release.
+            pairs = [
+                (each, reply)
+                for each, reply in pairs
+                if not (
+                    isinstance(each.operation, operations.UndoRelease) and reply.refusal == "plan_changed"
+                )
+            ]
         if any(reply.refusal for reply in replies):  # Then both orders give the same state.
             try:
                 return self.record_replies(pairs)
@@ -155,18 +164,15 @@ class Farmers:
         )
 
     async def _send_beside(self, step, request, other_step):
-        """An urgent `other_step` can abort `step`. The farmer repeats it if the node cannot restart it."""
-        other = other_step.operation
-        is_urgent = isinstance(other, _URGENT_TYPES) or getattr(other, "urgent", False)
+        """An urgent `other_step` can end the session of `step` during its commit, so that it is repeated."""
         try:
-            reply = await self.send_request(step, request)
-            is_undo = isinstance(step.operation, operations.UndoRelease)
-            if not (is_urgent and is_undo and reply.refusal == "plan_changed"):
-                return reply
+            return await self.send_request(step, request)
         except MismatchError as error:
+            other = other_step.operation
+            is_urgent = isinstance(other, _URGENT_TYPES) or getattr(other, "urgent", False)
             if not (is_urgent and error.subject == "status 503 outcome_unknown"):
                 raise
-        self.world.counts["preempted requests"] += 1
+        self.world.counts["preempted commits"] += 1
         return await self.send_request(step, request)
 
     async def _save_reviewed(self, step, request, review):

@@ -135,6 +135,12 @@ RARE_SEQUENCES = {
         steps.AdvanceTime(900),
         Converge(),
     ],
+    "release concurrent with the undo of the previous one": [
+        FIRST_EDIT,
+        Operate(ReleaseRanch("release")),
+        steps.OperateConcurrently(Operate(ReleaseRanch("again")), Operate(UndoRelease("undo"))),
+        Converge(),
+    ],
     "review of an edit of a fully penned herd": [
         Operate(SaveEdit("pen", dev_euis=("c3", "c4"), shape="D")),
         Operate(SaveEdit("edit", "heifers", shape="A", activate_at_s=9000), mode="reviewed"),

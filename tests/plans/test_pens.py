@@ -83,10 +83,11 @@ async def test_a_pen_that_ended_under_a_later_one_stays_ended(farmer, collars, c
 
 async def test_an_undo_does_not_give_a_replacement_the_pen_of_its_former_animal(farmer, collars):
     await farmer.move("Pen", collars[:1])
-    await farmer.send("PATCH", f"/collars/{collars[0]}", {"animal_id": None})
-    await farmer.post("/release")
+    await farmer.post("/herds", {"id": "spares"})
+    await farmer.send("PATCH", f"/collars/{collars[0]}", {"animal_id": None, "herd_id": "spares"})
+    rejoin = await farmer.post("/rejoin", {"dev_euis": collars[:1]})
     await farmer.post(f"/collars/{collars[1]}/replace", {"dev_eui": collars[0]})
-    await farmer.post("/release/undo")
+    await farmer.post(f"/changes/{rejoin['changes']['id']}/undo", refusal="superseded")
     assert await farmer.deliver() == ["A", "A"]
 
 

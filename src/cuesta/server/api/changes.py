@@ -22,11 +22,12 @@ from cuesta.server.api.operations import Operation, PlanOperation
 from cuesta.server.api.paging import Limit
 from cuesta.server.api.route_class import create_router
 from cuesta.storage.connection.database import BULK_TIMEOUT_S
-from cuesta.storage.errors import ConflictError, PreemptedError
+from cuesta.storage.errors import PreemptedError
 from cuesta.storage.plans import change_records, editing, reverting
 from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.plans.release_status import fetch_release_status
 from cuesta.storage.plans.submissions import Outcome, Submission
+from cuesta.storage.ranches.attempts import pin_version
 from cuesta.storage.ranches.transactions import LockedRanch
 
 router = create_router("changes")
@@ -96,10 +97,7 @@ async def undo_change(operation: Operation, change_id: ResourceId) -> Reversal:
 @router.post("/herds/{herd_id}/undo", **_REVERSAL)
 async def undo_herd_change(operation: Operation, herd_id: ResourceId) -> Reversal:
     """Revert, for this herd alone, its latest change that is not undone. Repeat it to go further back."""
-    find_target = partial(reverting.fetch_last_change_id, herd_id=herd_id)
-    return await _undo_latest_change(
-        operation, find_target, partial(reverting.undo_herd_change, herd_id=herd_id)
-    )
+    return await _undo_latest_change(operation, partial(reverting.undo_herd_change, herd_id=herd_id), herd_id)
 
 
 @router.post("/release", status_code=201, responses={200: {"model": SavedEdit}})
@@ -113,7 +111,7 @@ async def release_ranch(operation: Operation, request: ReleaseRequest | None = N
 async def undo_release(operation: Operation) -> Reversal:
     """Resume the plans of the herds that are still released."""
     operation = operation.set_priority("urgent_bulk")
-    return await _undo_latest_change(operation, reverting.fetch_release_id, reverting.undo_release)
+    return await _undo_latest_change(operation, reverting.undo_release)
 
 
 @router.get("/release")
@@ -137,18 +135,14 @@ def _extend_timeout(operation: PlanOperation) -> PlanOperation:
 
 async def _undo_latest_change(
     operation: PlanOperation,
-    find_target: Callable[[LockedRanch], Awaitable[str | None]],
     save_undo: Callable[[LockedRanch, Submission], Awaitable[Outcome]],
+    herd_id: str | None = None,
 ) -> Reversal:
-    """An undo that is preempted starts again, unless it would then revert the change that preempted it."""
-    change_ids = set()
+    """Run an undo that names no change. No restart or repetition of it reverts a later urgent change."""
+    version = await pin_version(operation.context.database, operation.ranch_id, operation.submission.attempt)
 
     async def save_unless_overtaken(ranch: LockedRanch, submission: Submission) -> Outcome:
-        change_ids.add(await find_target(ranch))
-        if len(change_ids) > 1:
-            raise ConflictError(
-                "an urgent change was saved during the undo; nothing was undone", "plan_changed"
-            )
+        await reverting.protect_urgent_changes(ranch, version, herd_id)
         return await save_undo(ranch, submission)
 
     while True:

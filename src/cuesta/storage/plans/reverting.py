@@ -126,14 +126,14 @@ async def undo_release(ranch: LockedRanch, submission: Submission) -> Outcome:
     )
 
 
-async def fetch_release_id(ranch: LockedRanch) -> str | None:
-    return reverting.find_release_id(await load_plans(ranch, with_collars=False))
-
-
-async def fetch_last_change_id(ranch: LockedRanch, herd_id: str) -> str | None:
-    query = "SELECT last_change_id FROM herds WHERE ranch_id = $1 AND herd_id = $2"
-    change_id: str | None = await ranch.connection.fetchval(query, ranch.ranch_id, herd_id)
-    return change_id
+async def protect_urgent_changes(ranch: LockedRanch, since_version: int, herd_id: str | None) -> None:
+    """Raise if a release, or an urgent edit that can concern `herd_id`, is above `since_version`."""
+    query = """
+        SELECT true FROM edits WHERE ranch_id = $1 AND version > $2 AND NOT is_copy
+            AND (kind = 'release' OR urgent AND coalesce(herd_id, $3) = $3)
+    """
+    if await ranch.connection.fetchval(query, ranch.ranch_id, since_version, herd_id):
+        raise ConflictError("an urgent change was saved during the undo; nothing was undone", "plan_changed")
 
 
 async def _load_edit(

@@ -5,6 +5,7 @@ the client may have repeated it elsewhere, or given up. The late attempt must ne
 followed it, nor succeed after a refusal (journal/late-attempts.md, journal/stale-writes.md).
 """
 
+import hashlib
 from collections.abc import Awaitable, Callable
 from math import inf
 from typing import Any, NamedTuple
@@ -52,6 +53,11 @@ _RECORD_REFUSAL = f"""
         ),
         clock_ids = array_remove(stored.clock_ids, $5) || excluded.clock_ids
     WHERE stored.refusal IS NOT NULL RETURNING true
+"""
+_PIN_VERSION = """
+    INSERT INTO decided_requests AS stored (request_id, pinned_version)
+    SELECT $1, last_version FROM ranches WHERE ranch_id = $2
+    ON CONFLICT (request_id) DO UPDATE SET decided_at = now() RETURNING stored.pinned_version
 """
 
 
@@ -147,3 +153,15 @@ async def record_refusal(database: Database, attempt: Attempt, refusal: Any, is_
             _RECORD_REFUSAL, attempt.request_id, refusal, refused_until, attempt.received_at, attempt.clock_id
         )
     return bool(is_recorded)
+
+
+async def pin_version(database: Database, ranch_id: str, attempt: Attempt | None) -> int:
+    """Return the ranch's last version at the request's first attempt, whichever node received that."""
+    if attempt and attempt.key_id:
+        # The row of `request_id` itself would decide the request, and a running attempt has it locked.
+        pin_id = hashlib.sha256(attempt.request_id).digest()
+        async with database.write() as connection:
+            rows = await connection.fetch(_PIN_VERSION, pin_id, ranch_id)
+    else:
+        rows = await database.fetch("SELECT last_version FROM ranches WHERE ranch_id = $1", ranch_id)
+    return int(rows[0][0]) if rows else 0
