@@ -24,6 +24,10 @@ covers a proof that is issued while a backlog is being written.
 
 The first version dated a watermark by its commit. One that had waited through the outage then looked current.
 
+An independent tester found two more defects. A watermark followed a clock that was behind, so the correction made the recorded past a
+gap, which erased its silences. It now never falls. And an isolated owner accepts reports although its successor took over without a gap,
+so a delayed backlog that newer contacts have overtaken now records one. If that isolated node also dies, nothing shows its loss.
+
 ## Cost
 
 One more transaction per node and second. A cluster that was stopped for over 5 s now has that time as `unrecorded`, which is true.

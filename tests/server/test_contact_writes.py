@@ -34,6 +34,7 @@ class Node:
         self._time = 0.0
         self._written = []
         monkeypatch.setattr(contact_writes, "write_contacts", self._write_batch)
+        monkeypatch.setattr(contact_writes, "record_overtaken_contacts", AsyncMock())
         monkeypatch.setattr(contact_writes, "CONTACT_BATCH_SIZE", BATCH_SIZE)
         monkeypatch.setattr(contact_writes, "time", SimpleNamespace(monotonic=self._read_clock, time=float))
         ranches = Ranches(

@@ -5,9 +5,10 @@ from math import inf
 
 import pytest
 
+from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.collars.incidents import fetch_incidents
-from cuesta.storage.collars.recording_gaps import Watermark, advance_watermarks
-from tests.support.storage import COW_1
+from cuesta.storage.collars.recording_gaps import Watermark, advance_watermarks, record_overtaken_contacts
+from tests.support.storage import COW_1, build_contact
 
 OVERDUE_AGE_S, CURRENT_AGE_S = 60, -3600
 
@@ -23,6 +24,10 @@ OVERDUE_AGE_S, CURRENT_AGE_S = 60, -3600
         ),
         ([("a", 100, OVERDUE_AGE_S), ("a", 3000, CURRENT_AGE_S)], [("silent", 0, inf)]),
         ([("a", 100, CURRENT_AGE_S), ("b", 101, CURRENT_AGE_S)], [("silent", 0, inf)]),
+        (  # The clock was behind.
+            [("a", 3000, CURRENT_AGE_S), ("a", -86400, OVERDUE_AGE_S), ("b", 3010, CURRENT_AGE_S)],
+            [("silent", 0, inf), ("unrecorded", 3000, 3010)],
+        ),
     ],
 )
 async def test_only_an_overdue_watermark_that_its_term_never_advances_is_a_gap(ranch, watermarks, expected):
@@ -33,3 +38,12 @@ async def test_only_an_overdue_watermark_that_its_term_never_advances_is_a_gap(r
     async with ranch.database.read() as connection:
         incidents = await fetch_incidents(connection, ranch.id, [COW_1], 0, inf, start + 4000, 99)
     assert [(each.kind, each.started_at - start, each.ended_at - start) for each in incidents] == expected
+
+
+async def test_a_backlog_that_a_successor_has_overtaken_is_a_gap(ranch):
+    earlier, later = (build_contact(COW_1, ranch.now + offset_s, ranch_id=ranch.id) for offset_s in (10, 20))
+    for contact in (later, earlier):
+        await write_contacts(ranch.database, [contact])
+        await record_overtaken_contacts(ranch.database, [contact])
+    query = "SELECT started_at, ended_at FROM recording_gaps WHERE ranch_id = $1"
+    assert await ranch.database.fetch(query, ranch.id) == [(earlier.seen_at, later.seen_at)]

@@ -15,7 +15,11 @@ from cuesta.server.runtime.loop_monitor import LoopMonitor
 from cuesta.server.runtime.ranch_batching import BATCH_LOCK_TIMEOUT_S
 from cuesta.server.webhooks.first_contacts import FirstContacts
 from cuesta.storage.collars.contacts import write_contacts
-from cuesta.storage.collars.recording_gaps import advance_watermarks
+from cuesta.storage.collars.recording_gaps import (
+    MAX_WATERMARK_AGE_S,
+    advance_watermarks,
+    record_overtaken_contacts,
+)
 from cuesta.storage.connection.batches import iterate_with_pauses
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import LockTimeoutError
@@ -110,6 +114,8 @@ class ContactWrites:
 
     async def _commit_batch(self, batch: list[Contact]) -> None:
         await write_contacts(self._database, batch, BATCH_LOCK_TIMEOUT_S)
+        if time.monotonic() - self._written_at > MAX_WATERMARK_AGE_S:
+            await record_overtaken_contacts(self._database, batch)
         contacts = self._ranches.unwritten_contacts
         written = [contacts.pop(each.dev_eui) for each in batch if contacts.get(each.dev_eui) is each]
         self._ranches.record_contact_writes(written)

@@ -8,6 +8,7 @@ held is lost, or will be ignored as older than the new term's contacts.
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from cuesta.protocol.records import Contact
 from cuesta.storage.connection.database import Database
 
 MAX_WATERMARK_AGE_S = 5  # A takeover needs less time while the database is available.
@@ -15,7 +16,7 @@ _NOW = "date_part('epoch', clock_timestamp())"
 
 # An overdue watermark is a gap in progress, which disappears if the same term catches up.
 SELECT_GAPS = f"""
-    SELECT ranch_id, started_at, ended_at FROM recording_gaps
+    SELECT ranch_id, min(started_at) AS started_at, ended_at FROM recording_gaps GROUP BY ranch_id, ended_at
     UNION ALL SELECT ranch_id, complete_until, 'Infinity' FROM recording_watermarks
     WHERE taken_at < {_NOW} - {MAX_WATERMARK_AGE_S}
 """
@@ -24,15 +25,29 @@ _ADVANCE_WATERMARKS = f"""
         SELECT * FROM unnest($1::text[], $2::text[], $3::float8[])
             AS batch (ranch_id, term_id, complete_until)
     ), gaps AS (
-        INSERT INTO recording_gaps SELECT ranch_id, stored.complete_until, batch.complete_until
-        FROM batch JOIN recording_watermarks stored USING (ranch_id)
-        WHERE stored.term_id <> batch.term_id AND stored.complete_until < batch.complete_until
-            AND stored.taken_at < greatest($4, {_NOW}) - {MAX_WATERMARK_AGE_S}
+        INSERT INTO recording_gaps SELECT ranch_id, started_at, batch.complete_until
+        FROM batch JOIN recording_watermarks stored USING (ranch_id),
+            LATERAL (SELECT greatest($4, {_NOW}) - stored.taken_at AS age_s) AS age,
+            -- A watermark never falls, so a wrong clock can leave it in the future.
+            LATERAL (SELECT CASE
+                WHEN stored.complete_until > batch.complete_until THEN batch.complete_until - age_s
+                ELSE stored.complete_until
+            END AS started_at) AS start
+        WHERE stored.term_id <> batch.term_id AND started_at < batch.complete_until
+            AND age_s > {MAX_WATERMARK_AGE_S}
         ORDER BY ranch_id ON CONFLICT DO NOTHING
     )
     INSERT INTO recording_watermarks
     SELECT *, $4 FROM batch ORDER BY ranch_id ON CONFLICT (ranch_id) DO UPDATE
-    SET term_id = excluded.term_id, complete_until = excluded.complete_until, taken_at = excluded.taken_at
+    SET term_id = excluded.term_id, taken_at = excluded.taken_at,
+        complete_until = greatest(recording_watermarks.complete_until, excluded.complete_until)
+"""
+_RECORD_OVERTAKEN_CONTACTS = """
+    INSERT INTO recording_gaps SELECT batch.ranch_id, min(batch.seen_at), max(stored.seen_at)
+    FROM unnest($1::text[], $2::text[], $3::float8[]) AS batch (ranch_id, dev_eui, seen_at)
+    JOIN contacts stored USING (dev_eui) WHERE stored.seen_at > batch.seen_at GROUP BY 1 ORDER BY 1
+    ON CONFLICT (ranch_id, started_at) DO UPDATE
+    SET ended_at = greatest(recording_gaps.ended_at, excluded.ended_at)
 """
 
 
@@ -40,6 +55,13 @@ class Watermark(NamedTuple):
     ranch_id: str
     term_id: str  # This changes whenever another process can have handled the ranch's reports.
     complete_until: float
+
+
+async def record_overtaken_contacts(database: Database, contacts: Sequence[Contact]) -> None:
+    """Call after writing a backlog. An isolated owner has one although its successor left no gap."""
+    rows = [(each.ranch_id, each.dev_eui, each.seen_at) for each in contacts]
+    async with database.write() as connection:
+        await connection.execute(_RECORD_OVERTAKEN_CONTACTS, *zip(*rows, strict=True))
 
 
 async def advance_watermarks(database: Database, watermarks: Sequence[Watermark], taken_at: float) -> None:
