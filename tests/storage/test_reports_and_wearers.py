@@ -16,6 +16,7 @@ from tests.support.storage import COW_1, RanchDriver
 
 async def start_reused_collar(ranch, clock_error_s=0):
     collar = await start_collar(ranch, clock_error_s)
+    ranch.now += 60
     await ranch.run(retire_collar, COW_1)
     await ranch.save("cows", create_paddock(5))
     await ranch.register(cows=[COW_1])
@@ -127,3 +128,13 @@ async def test_a_reused_collar_raises_no_escape_in_a_herd_without_a_fence(ranch)
     await ranch.register(spares=[COW_1])
     await collar.send_reports("escaped")
     assert await list_escapes(collar) == []
+
+
+async def test_a_report_without_a_fix_does_not_restore_an_erased_position(ranch):
+    collar = await start_reused_collar(ranch)
+    collar.clock_error_s = -60
+    uplink = collar.build_uplink()
+    collar.clock_error_s = 0
+    await collar.deliver_uplink(uplink)
+    await collar.send_reports(position=(0, 0))
+    assert (await collar.get_status()).position is None

@@ -177,3 +177,4 @@ class Contact(Struct, frozen=True, gc=False):
     ranch_id: str = ""  # This is the ranch that handled the uplink. The server sets it before a write.
     uplink_fingerprint: bytes | None = None  # This part of `uplink_order` identifies the latest uplink.
     stored_reported_at: float | None = None  # The collar had `reported_stored_version` at this time or later.
+    position_sent_at: float | None = None  # This precedes `position_at` if that webhook was delayed.

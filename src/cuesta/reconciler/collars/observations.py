@@ -17,6 +17,7 @@ class Observation(Struct, gc=False):
 
     position: Point | None = None
     position_at: float | None = None
+    position_sent_at: float | None = None
     battery_percent: int | None = None
     handover: HandoverState | None = None
     version: int | None = None  # This is the active version, to which `containment` belongs.
@@ -41,13 +42,14 @@ class Observation(Struct, gc=False):
     def has_faulty_receiver(self) -> bool:
         return self.fault_score > _FAULT_WINDOW_FIX_COUNT
 
-    def apply_fix(self, position: Point, is_plausible: bool, seen_at: float) -> None:
+    def apply_fix(self, position: Point, is_plausible: bool, seen_at: float, sent_at: float) -> None:
         if not is_plausible:
             self.discarded_position = position
             self.fault_score = min(self.fault_score, _FAULT_WINDOW_FIX_COUNT) + _FAULT_WINDOW_FIX_COUNT
             return
         self.position = position
         self.position_at = seen_at
+        self.position_sent_at = sent_at
         if self.fault_score:
             self.discarded_position = None
             self.fault_score -= 1

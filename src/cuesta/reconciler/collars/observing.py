@@ -63,7 +63,7 @@ def observe_latest_report(collar: CollarState, uplink: Uplink, report: Report, n
             report, is_plausible, 0.0 if may_precede_restore(collar, now) else earliest_time
         )
         if position:
-            observation.apply_fix(position, is_plausible, collar.last_seen_at)
+            observation.apply_fix(position, is_plausible, collar.last_seen_at, order.reported_at)
 
     if active and is_plausible:
         is_escaping = active.containment is Containment.ESCAPED or collar.record.is_escaped

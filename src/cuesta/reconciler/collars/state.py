@@ -310,6 +310,7 @@ class CollarState(Struct, gc=False):
             seen_at=self.last_seen_at,
             position=observation.position,
             position_at=observation.position_at,
+            position_sent_at=observation.position_sent_at,
             battery_percent=observation.battery_percent,
             containment=observation.containment,
             reported_version=observation.version,

@@ -32,8 +32,10 @@ _COPIED_COLUMNS = """
 _IS_PROTOCOL_1 = "stored.dev_eui IN (SELECT dev_eui FROM batch WHERE capabilities = 0)"
 # A delayed webhook has the `position_at` of its arrival, and must not bring back an erased position.
 _HAS_NEW_POSITION = f"""excluded.longitude NOTNULL AND (
-    excluded.position_at <= stored.position_at OR stored.longitude IS NULL
-        AND nullif(excluded.reported_at, 0) < stored.position_at - {MAX_WEBHOOK_LATENCY_S}
+    excluded.position_at <= stored.position_at OR CASE
+        WHEN stored.longitude IS NULL AND stored.position_at NOTNULL THEN stored.position_at
+            > {MAX_WEBHOOK_LATENCY_S} + (SELECT position_sent_at FROM batch WHERE dev_eui = stored.dev_eui)
+    END
 ) IS NOT TRUE"""
 _HAS_LEFT_RANCH = """EXISTS (
     SELECT FROM departures d WHERE (d.ranch_id, d.dev_eui) = (batch.ranch_id, batch.dev_eui)
@@ -48,7 +50,8 @@ _UPSERT_CONTACTS = f"""
             battery_percent int2, reported_version int4, reported_stored_version int4, gateway_id text,
             rssi_dbm float8, received_fragment_count int2, fragment_count int2, condition text,
             uplink_order text, capabilities int4, has_valid_time bool, handover int2, position_at float8,
-            late_activation_s int4, reported_at float8, stored_reported_at float8, uplink_fingerprint text
+            late_activation_s int4, reported_at float8, stored_reported_at float8, uplink_fingerprint text,
+            position_sent_at float8
         )
     ), written AS (
         INSERT INTO contacts AS stored (
