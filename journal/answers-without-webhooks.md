@@ -9,6 +9,10 @@
 | A join accept whose event was shed was never charged. | A new session counts as a join. |
 | A new owner's first counter could already include a fast answer. | A first read that ends too late is followed by a log read, or by the worst case. |
 
+One of 20 runs of the workload then ended just above 36 s, which is the limit plus one join accept. That frame was not identified, but two gaps fit. An accept was charged only by the read, 7 s
+after its event, and one without an event is 0.2 s longer than the reserve. An accept now counts from its event. For five minutes after any frame of the server's own,
+a fence also leaves the airtime of one more fragment free. A permanent margin cost a quiet SF12 gateway 8% of its throughput.
+
 Reading every gateway's log regularly would find all of these. It was not built: that is 10,000 entries for each of 420 gateways, during the rush.
 
 **What is left.** A frame is unknown until its device is overdue, which takes up to a minute. Devices faster than SF10 are not watched, because their reads would replace

@@ -24,12 +24,16 @@ because the later of two grants includes the earlier lease.
 
 ## Wrong guesses
 
-A reviewer tried the first version on ChirpStack 4.20.2, and found two defects.
+A reviewer tried the first version on ChirpStack 4.20.2, and found these defects.
 
 - **The counts by data rate are not frame counts.** The server adds 1 for each statistics message. The remaining frames counted as SF12, so 56 frames at SF7 blocked a release. Both of
   our models shared the mistake. The counts are now lower bounds, and an unused rate is ruled out. The log now also helps if it is short, and with a broker, whose frames use only one sub-band.
 - **A `txack` never comes to a ranch that is blocked.** A new or upgraded ranch had no known sender, so a full distant gateway stopped its fences. A node now asks the API whether the gateway
   is private. Trusting the better gateway, as a release does, would have brought back the excess beside a private one.
+- **Statistics were taken to be at most 60 s old.** With an interval of 300 s they cancelled frames that had been sent (50.3 s). The gateway's `last_seen_at` now limits what they cover,
+  no logged frame can be disproved, and `check` reports late statistics.
+- **Half of an allowance for recent assumptions** stopped a release at 10.4 s beside 60 unanswered sensors. A release now scales them by the share of the earlier ones that the records confirm.
+  Fences still wait for them, except just after a read of the log. Only a global key removes that wait.
 
 ## What has no fix
 
@@ -42,8 +46,8 @@ Animals that cannot be released are the greater harm, so the release is sent, an
 
 Two cases remain with a passing check:
 
-- Statistics are up to 90 s old. If more than half of an allowance was sent in that time to devices that cannot be read, a release can exceed the limit. Without
-  this cap, 40 silent SF12 sensors of another tenant would block an idle gateway for good. `check` cannot see another tenant's webhooks.
+- Statistics are up to 90 s old. If a sudden burst of answers was sent in that time to devices that cannot be read, a release can exceed the limit. Otherwise
+  40 silent SF12 sensors of another tenant would block an idle gateway for good. `check` cannot see another tenant's webhooks.
 - ChirpStack draws among all gateways with 10 dB of margin. If one of those is really full, no item can be enqueued, although another is idle.
 
 ## Options that were not chosen

@@ -361,3 +361,29 @@ def test_fast_answer_that_precedes_a_new_owners_first_read_is_charged(is_logged)
     frame = LoggedDownlink(driver.now, "near", Channel(FREQUENCY_HZ, DataRate(9)), 51, 1)
     driver.read_counters(1, log=FrameLog(0, [], [frame]) if is_logged else None)
     assert driver.account.get_used_s(driver.now) == pytest.approx(compute_downlink_airtime_s(51, DataRate(9)))
+
+
+def test_a_join_accept_counts_from_its_event_until_the_log_is_read(driver):
+    driver.read_counters(0)
+    driver.handle_event(Join(driver.collar.dev_eui))
+    assert driver.count_charged_frames() == 1
+    driver.read_counters(0, log=FrameLog(0, [driver.build_logged_frame("other", 20)]))
+    assert driver.count_charged_frames() == 0
+
+
+def test_a_slow_fragment_leaves_room_for_one_join_accept_that_no_event_has_shown():
+    driver = Driver(Assignment(1, create_paddock(1)))
+    driver.account.charge_other_frames(driver.now, 36 - 1.7 - MAC_FRAME_S)
+    assert driver.request_payload(driver.collar, spreading_factor=12) is None
+
+
+def test_a_release_discounts_recent_uplinks_of_devices_that_the_records_show_to_be_unanswered():
+    driver = Driver()
+    for _ in range(60):
+        driver.downlinks.record_uplink(
+            driver.build_uplink(driver.collar, after_s=5, spreading_factor=12), driver.now
+        )
+        driver.downlinks.record_failed_read(driver.collar.dev_eui, driver.now)
+    driver.account.assumptions.measurements["statistics"] = Measurement(driver.now, [], [], is_complete=True)
+    assert driver.account.get_free_s(driver.now) < MAC_FRAME_S
+    assert driver.account.get_free_s(driver.now, is_release=True) > 34

@@ -372,3 +372,15 @@ async def test_lease_covers_several_slow_fragments_while_collars_wait(database):
     process.account.fragment_airtime_s, process.account.pending_count = 2.8, 5
     await process.renew_lease(0)
     assert sum(Reservation([], {process.account: 2.8}, 3601).pay_airtime(1) for _ in range(5)) == 3
+
+
+@pytest.mark.parametrize(
+    ("reported_timestamp", "log", "is_sent"),
+    [(290, None, True), (0, None, False), (290, build_sf7_log(4000, 90, 242), False)],
+    ids=["current", "late", "lost"],
+)
+async def test_statistics_disprove_no_frame_that_they_can_lack(database, reported_timestamp, log, is_sent):
+    process = Process(database)
+    process.account.charge_other_frames(100, 36, is_assumed=True)
+    hour = structs.replace(build_sf7_hour(0), reported_timestamp=reported_timestamp)
+    assert bool(await measure_and_send(process, 300, hour, log=log)) == is_sent

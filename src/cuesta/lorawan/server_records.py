@@ -94,6 +94,7 @@ class GatewayHour(Struct, frozen=True):
     # The key is the region's data rate index. ChirpStack counts the statistics messages that name a data
     # rate, so each value is only a lower bound on its downlinks.
     counts_by_data_rate: dict[int, int]
+    reported_timestamp: float = inf  # The gateway's latest statistics arrived at this time.
 
     def count_downlinks(self, sub_band: SubBand | None = None) -> int:
         other_count = sum(

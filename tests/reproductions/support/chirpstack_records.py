@@ -51,7 +51,10 @@ class GatewayService(api.GatewayServiceServicer):
 
     def Get(self, request, context):
         is_private = request.gateway_id in self.server.private_downlink_gateway_ids
-        return api.GetGatewayResponse(gateway=api.Gateway(tenant_id="private" if is_private else ""))
+        return api.GetGatewayResponse(
+            gateway=api.Gateway(tenant_id="private" if is_private else ""),
+            last_seen_at={"seconds": int(time.time() - self.server.statistics_delay_s)},
+        )
 
     def GetMetrics(self, request, context):
         entries = [

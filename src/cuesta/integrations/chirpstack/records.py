@@ -119,6 +119,7 @@ async def fetch_gateway_hours(
     server: ChirpStackApi, gateway_id: str, start: float, end: float
 ) -> list[GatewayHour]:
     """Return the statistics of the server's clock hours that overlap the Unix times `start` to `end`."""
+    gateway = await _fetch_gateway(server, gateway_id)  # Only statistics update its `last_seen_at`.
     request = api.GetGatewayMetricsRequest(gateway_id=gateway_id, aggregation="HOUR")
     request.start.FromSeconds(int(start))
     request.end.FromSeconds(int(end))
@@ -130,9 +131,15 @@ async def fetch_gateway_hours(
             downlink_count=int(metrics.tx_packets.datasets[0].data[index]),
             counts_by_frequency=_read_counts(metrics.tx_packets_per_freq, index),
             counts_by_data_rate=_read_counts(metrics.tx_packets_per_dr, index),
+            reported_timestamp=gateway.last_seen_at.seconds,
         )
         for index, timestamp in enumerate(metrics.tx_packets.timestamps)
     ]
+
+
+async def _fetch_gateway(server: ChirpStackApi, gateway_id: str) -> Any:
+    request = api.GetGatewayRequest(gateway_id=gateway_id)
+    return await server.send_request(api.GatewayServiceStub(server.channel).Get, request)
 
 
 def _read_counts(metric: Any, index: int) -> dict[int, int]:
@@ -141,8 +148,7 @@ def _read_counts(metric: Any, index: int) -> dict[int, int]:
 
 async def fetch_exclusive_tenant_id(server: ChirpStackApi, gateway_id: str) -> str | None:
     """Return the only tenant whose downlinks the gateway sends, or None if it sends those of all."""
-    request = api.GetGatewayRequest(gateway_id=gateway_id)
-    gateway = (await server.send_request(api.GatewayServiceStub(server.channel).Get, request)).gateway
+    gateway = (await _fetch_gateway(server, gateway_id)).gateway
     request = api.GetTenantRequest(id=gateway.tenant_id)
     tenant = (await server.send_request(api.TenantServiceStub(server.channel).Get, request)).tenant
     return gateway.tenant_id if tenant.private_gateways_down else None

@@ -17,8 +17,9 @@ from cuesta.lorawan.duty_cycle import HOUR_S
 _MAX_CHECKED_DEVICE_COUNT = 200
 _MAX_CONCURRENT_REQUEST_COUNT = 50
 _MAX_NAMED_GATEWAY_COUNT = 5
+_MAX_STATISTICS_AGE_S = 70.0
 _STATISTICS_ADVICE = (
-    "An emergency release can exceed the duty cycle there. Let each gateway report statistics. "
+    "An emergency release can exceed the duty cycle there. Let each gateway report statistics every 30 s. "
     "Only a global API key can read another tenant's gateway."
 )
 _PRIVACY_ADVICE = (
@@ -46,14 +47,16 @@ async def check_records(server: ChirpStackApi, tenant_id: str, dev_euis: Sequenc
     async def count_uplinks(gateway_id: str) -> int:
         timestamp = heard_timestamps[gateway_id]
         hours = await records.fetch_gateway_hours(server, gateway_id, timestamp - HOUR_S, timestamp)
-        return sum(hour.uplink_count for hour in hours)
+        return sum(
+            hour.uplink_count for hour in hours if timestamp < hour.reported_timestamp + _MAX_STATISTICS_AGE_S
+        )
 
     gateway_ids = sorted(heard_timestamps)
     counts = await _fetch_each(count_uplinks, gateway_ids)
     owner_ids = await _fetch_each(lambda each: records.fetch_exclusive_tenant_id(server, each), gateway_ids)
     results = []
     if missing_ids := [each for each in gateway_ids if not counts.get(each)]:
-        value = f"missing or unreadable for {_name_gateways(missing_ids)}"
+        value = f"missing, late or unreadable for {_name_gateways(missing_ids)}"
         results.append(Finding("Gateway statistics", "change", value, _STATISTICS_ADVICE))
     else:
         results.append(Finding("Gateway statistics", "ok", f"readable for {_name_gateways(gateway_ids)}"))

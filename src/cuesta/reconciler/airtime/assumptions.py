@@ -40,10 +40,11 @@ class Measurement(Struct, frozen=True):
     # without a data rate as the fastest that was used.
     listed_charges: list[Charge] = []
     is_complete: bool = False  # The record lists every frame of the last hour.
+    delay_s: float = STATISTICS_DELAY_S  # It can lack the frames of this period before `measured_at`.
 
     def sum_covered_s(self, charges: list[Charge], now: float) -> float:
         """Sum those of `charges` whose frames were sent early enough to be in the record."""
-        covered_until = self.measured_at - STATISTICS_DELAY_S + FRAME_CHARGE_DURATION_S
+        covered_until = self.measured_at - self.delay_s + FRAME_CHARGE_DURATION_S
         return sum(airtime_s for until, airtime_s in charges if now < until <= covered_until)
 
 
@@ -67,11 +68,12 @@ class Assumptions:
         assumed = self.own.list_charges(now) + self.others.list_charges(now)
         measurements = self.measurements.values()
         bound_s = min(self._bound_airtime_s(each, spent, assumed, now, is_release) for each in measurements)
-        if is_release:
-            log = self.measurements.get("log", Measurement())
-            logged_s = _subtract_spent(log, log.listed_charges, spent, now)
-            bound_s = max(bound_s, logged_s) if any(each.is_complete for each in measurements) else logged_s
-        return min(total_s, bound_s)
+        if is_release and not any(each.is_complete for each in measurements):
+            bound_s = 0.0
+        log = self.measurements.get(
+            "log", Measurement()
+        )  # Statistics can be lost, and disprove no logged frame.
+        return min(total_s, max(bound_s, _subtract_spent(log, log.listed_charges, spent, now)))
 
     def _has_lost_charges(self, now: float) -> bool:
         return now < self.lost_at + LEASE_CHARGE_DURATION_S
@@ -85,13 +87,18 @@ class Assumptions:
         is_release: bool,
     ) -> float:
         charges = measurement.max_charges
-        recent_s = sum_charges(assumed, now) - measurement.sum_covered_s(assumed, now)
+        earlier_s = measurement.sum_covered_s(assumed, now)
+        recent_s = sum_charges(assumed, now) - earlier_s
         if is_release and measurement.is_complete:
             charges = measurement.listed_charges
             if now < measurement.measured_at + STATISTICS_DELAY_S:
+                if (
+                    earlier_s > recent_s
+                ):  # The recent assumptions are taken to be as true as the earlier ones.
+                    recent_s *= min(_subtract_spent(measurement, charges, spent, now) / earlier_s, 1.0)
                 recent_s = min(recent_s, _MAX_RECENT_FRACTION * self._limit_s)
         if self._has_lost_charges(now):
-            covered_s = measurement.measured_at - STATISTICS_DELAY_S - self.lost_at
+            covered_s = measurement.measured_at - measurement.delay_s - self.lost_at
             if covered_s < 0:
                 return inf
             recent_s += _LOST_LEASE_FRACTION * self._limit_s * (covered_s < LEASE_USE_DURATION_S)

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from cuesta.lorawan.server_records import DownlinkCounters
 from cuesta.reconciler.airtime.gateways import Gateway
+from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.airtime.reservation import Reservation, Transmission
 from cuesta.reconciler.links.windows import Window
 
@@ -37,6 +38,9 @@ class Device(Struct, gc=False):
     # These frames of the backend are charged with possible MAC commands. Each has its uplink's frame counter.
     padded_frames: tuple[tuple[int, Transmission], ...] = ()
     join_count: int = 0  # This counts the joins that are not charged yet.
+    # These are the accounts, times and airtimes with which those joins count as unread.
+    join_charges: tuple[tuple[AirtimeAccount, float, float], ...] = ()
+    has_failed_read: bool = False  # The latest read has failed.
     has_join_event: bool = False  # One has come since the latest uplink.
     charged_timestamps: tuple[float, ...] = ()  # These identify the latest logged frames that are charged.
     is_first_read_late: bool = False  # It ended after the server could have answered the first uplink.

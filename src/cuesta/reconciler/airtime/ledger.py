@@ -31,6 +31,7 @@ _REPORT_INTERVAL_S = 60.0
 # A busy account that another process also charges reads that one's charges this often.
 _SHARED_REPORT_INTERVAL_S = 5.0
 _LOOKAHEAD_FRAME_COUNT = 4  # An account rarely pays for more frames between two checks of its lease.
+_OTHER_TRAFFIC_DURATION_S = 300.0  # For this long after a frame of the server's own, more are expected.
 _BUSY_FRACTION = 0.5
 _MIN_MEASURED_FRACTION = 0.05  # Less assumed airtime than this fraction of the limit causes no measurement.
 _MEASUREMENT_INTERVALS_S: dict[RecordKind, float] = {"statistics": 30.0, "log": 600.0}
@@ -67,7 +68,7 @@ class AirtimeAccount:
         self.lease_s, self._lease_expires_at = (0.0, -inf) if is_leased else (inf, inf)
         self._is_leased = is_leased
         self._is_measurable = is_measurable
-        self._reported_at = -inf
+        self._reported_at = self._other_frame_at = -inf
         # These count the charges for other frames that are not yet durable, and those in the latest report.
         self._unreported_count = self._reporting_count = 0
 
@@ -79,6 +80,11 @@ class AirtimeAccount:
     def get_free_s(self, now: float, is_release: bool = False) -> float:
         used_s = self.own.get_total_s(now) + self.others.get_total_s(now) + self.unread.get_total_s(now)
         return self._limit_s - used_s - self.assumptions.compute_airtime_s(now, is_release)
+
+    def has_room(self, airtime_s: float, now: float, is_release: bool) -> bool:
+        """A frame whose webhook is lost is known only later, and one at SF12 exceeds the whole reserve."""
+        margin_s = airtime_s * (now < self._other_frame_at + _OTHER_TRAFFIC_DURATION_S and not is_release)
+        return airtime_s + margin_s <= self.get_free_s(now, is_release)
 
     def is_busy(self, now: float) -> bool:
         return self.get_used_s(now) > _BUSY_FRACTION * self._limit_s
@@ -94,6 +100,7 @@ class AirtimeAccount:
         charges = self.assumptions.own if is_assumed else self.own
         charges.add_charge(sent_at + FRAME_CHARGE_DURATION_S, airtime_s)
         self._unreported_count += 1
+        self._other_frame_at = max(self._other_frame_at, sent_at)
 
     def needs_measurement(self, kind: RecordKind, now: float) -> bool:
         assumptions = self.assumptions

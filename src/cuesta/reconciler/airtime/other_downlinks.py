@@ -94,12 +94,20 @@ class OtherDownlinks:
                 self._charge_joins(device, received_at)
                 return
             self._charge_answer(unread, 1)
+            if device.has_failed_read:
+                self._assume_answers([unread], received_at)
             if device.unread_uplinks:
                 _pop_unread_uplinks(device, received_at - FRAME_CHARGE_DURATION_S)
             device.unread_uplinks += (unread,)
             self.due_reads.append((received_at + READ_DELAY_S, uplink.dev_eui))
             if unread.window.data_rate.spreading_factor >= _MIN_LOGGED_SPREADING_FACTOR:
-                interval_s = 0.0 if reservation else received_at - previous.received_at if previous else inf
+                interval_s = (
+                    0.0
+                    if reservation
+                    else (received_at - previous.received_at) / (missed_count + 1)
+                    if previous
+                    else inf
+                )
                 self.overdue.watch_device(uplink.dev_eui, received_at, uplink.received_at, interval_s)
 
     def record_copy(self, uplink: Uplink, receptions: Sequence[Reception]) -> None:
@@ -119,6 +127,7 @@ class OtherDownlinks:
             device.has_join_event = True
             if self._settings.reads_downlink_counters:
                 self.due_reads.append((now + READ_DELAY_S, event.dev_eui))
+                self._add_unread_join(device, now)
             else:
                 self._charge_joins(device, now)
         elif isinstance(event, DownlinkSent):
@@ -154,7 +163,7 @@ class OtherDownlinks:
         """Return None if nothing was sent. Otherwise pass the result to `charge_frames`."""
         device = self._get_device(dev_eui)
         join_count, device.join_count = device.join_count, 0
-        device.has_missed_uplinks = False
+        device.has_missed_uplinks = device.has_failed_read = False
         if device.latest_uplink is None:
             return CounterRead(device, range(0), (), (), 0, join_count) if join_count else None
         previous, reported_counters = device.counters, device.reported_counters
@@ -203,6 +212,7 @@ class OtherDownlinks:
         """Assume the worst durably. No read of another tenant's device ever succeeds."""
         device = self._get_device(dev_eui)
         due = [each for each in device.unread_uplinks if each.received_at <= requested_at - READ_DELAY_S]
+        device.has_failed_read = True
         self._assume_answers(due, requested_at)
         self._charge_joins(device, requested_at)
 
@@ -211,6 +221,8 @@ class OtherDownlinks:
         device = read.device
         log = log.extend_counters(device.frame_counter, max(read.reported_counters, default=0))
         _refund_padding(read, log)
+        if read.join_count and not device.join_count:
+            _revert_unread_joins(device)
         for uplink in read.uplinks:
             self._charge_answer(uplink, -1)
         located_counters = self._locate_reserved_frames(read, log)
@@ -311,23 +323,34 @@ class OtherDownlinks:
                 for gateway in uplink.gateways:
                     self._gateways.use_account(gateway, uplink.window.sub_band, now)
 
+    def _add_unread_join(self, device: Device, now: float) -> None:
+        if latest := device.latest_uplink:
+            for gateway, window in product(latest.gateways, self._list_possible_windows(latest)):
+                account = gateway.get_account(window.sub_band)
+                charge = now + FRAME_CHARGE_DURATION_S, window.compute_airtime_s(_MAC_FRAME_PAYLOAD_BYTES)
+                account.unread.add_charge(*charge)
+                device.join_charges += ((account, *charge),)
+
     def _charge_joins(self, device: Device, now: float) -> None:
         """Charge the join accepts at their worst, once an uplink has shown the device's gateways."""
         if device.latest_uplink:
             self._charge_unlocated_frames(device, device.join_count, now)
             device.join_count = 0
+            _revert_unread_joins(device)
 
     def _charge_unlocated_frames(self, device: Device, count: float, now: float) -> None:
-        """No uplink shows their channel, so each sub-band is charged at the latest data rate."""
-        if not (count and (latest := device.latest_uplink)):
-            return
+        if count and (latest := device.latest_uplink):
+            for window in self._list_possible_windows(latest):
+                self._charge_gateways(latest.gateways, window, now, count)
+
+    def _list_possible_windows(self, latest: UnreadUplink) -> list[Window]:
+        """List a window in each sub-band, at the data rate of `latest`, for a frame of an unknown channel."""
         windows = {
             window.sub_band: window
             for frequency_hz in REGIONS[self._settings.region].uplink_frequencies_hz
             for window in list_windows(self._settings, frequency_hz, *latest.window.data_rate)[:1]
         }
-        for window in windows.values():
-            self._charge_gateways(latest.gateways, window, now, count)
+        return list(windows.values())
 
     def _get_device(self, dev_eui: str) -> Device:
         device = self._devices.get(dev_eui)
@@ -378,6 +401,12 @@ class OtherDownlinks:
 def _is_reported(frame: LoggedDownlink, reported_counters: Sequence[int]) -> bool:
     """Return whether a reservation or a sent event accounts for `frame`."""
     return bool(frame.port) and (frame.port == PORT or frame.counter in reported_counters)
+
+
+def _revert_unread_joins(device: Device) -> None:
+    for account, expires_at, airtime_s in device.join_charges:
+        account.unread.add_charge(expires_at, -airtime_s)
+    device.join_charges = ()
 
 
 def _refund_padding(read: CounterRead, log: FrameLog) -> None:

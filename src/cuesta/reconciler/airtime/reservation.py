@@ -62,7 +62,7 @@ class Reservation(Struct, gc=False):
 
     def fits_accounts(self, now: float) -> bool:
         return all(
-            airtime_s <= account.get_free_s(now, self.is_emergency)
+            account.has_room(airtime_s, now, self.is_emergency)
             for account, airtime_s in self.airtimes_s.items()
         )
 

@@ -25,6 +25,7 @@ MEASUREMENT_INTERVAL_S = 2.0
 _MAX_CONCURRENT_GATEWAY_COUNT = 64  # Reading a frame log takes at least 5 s.
 # This long after the start of a clock hour, the statistics of a gateway that hears a collar have an uplink.
 _FIRST_UPLINK_TIMEOUT_S = 420.0
+_RECORDING_DELAY_S = 20.0  # An answer is logged, and counted by its gateway, within this time of its uplink.
 _MAX_FRAME_AIRTIME_S = 2.8  # This is 51 bytes at SF12.
 
 
@@ -88,7 +89,13 @@ def _convert_statistics(
         ),
         _list_charges(hours, lambda hour: hour.compute_airtime_s(region, sub_band, fragment_bytes, min), now),
         is_complete=True,
+        delay_s=_compute_statistics_delay_s(hours, now),
     )
+
+
+def _compute_statistics_delay_s(hours: list[GatewayHour], now: float) -> float:
+    """The minimum allows for a server clock that is ahead."""
+    return max(now - hours[-1].reported_timestamp + _RECORDING_DELAY_S, STATISTICS_DELAY_S)
 
 
 def _list_charges(
@@ -115,8 +122,11 @@ def _convert_log(
     group_frame_s = group_window.compute_airtime_s(group_window.payload_limit) * has_group_frames
     charges = Charges(_list_charges(hours, lambda hour: hour.count_downlinks(sub_band) * group_frame_s, now))
     offset_s = now - log.last_timestamp + FRAME_CHARGE_DURATION_S
-    counted_timestamp = log.last_timestamp - (now - requested_at) - STATISTICS_DELAY_S
-    unlogged_count = sum(hour.count_downlinks(sub_band) for hour in hours) if hours else inf
+    counted_timestamp = (
+        min(hours[-1].reported_timestamp, log.last_timestamp) - _RECORDING_DELAY_S if hours else -inf
+    )
+    is_gap_counted = counted_timestamp > log.first_timestamp
+    unlogged_count = sum(hour.count_downlinks(sub_band) for hour in hours) if is_gap_counted else inf
     for frame in log.downlinks:
         if (window := find_window(settings, frame.channel)) and window.sub_band == sub_band:
             airtime_s = max(window.compute_airtime_s(frame.payload_bytes) - group_frame_s, 0.0)
@@ -127,5 +137,9 @@ def _convert_log(
     unlogged_until = log.first_timestamp + offset_s
     unlogged_s = max(unlogged_count, 0) * _MAX_FRAME_AIRTIME_S
     return Measurement(
-        requested_at, [(unlogged_until, unlogged_s), *listed], listed, is_complete=unlogged_until <= now
+        requested_at,
+        [(unlogged_until, unlogged_s), *listed],
+        listed,
+        is_complete=unlogged_until <= now,
+        delay_s=_compute_statistics_delay_s(hours, requested_at) if has_group_frames else _RECORDING_DELAY_S,
     )

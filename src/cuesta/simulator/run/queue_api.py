@@ -147,7 +147,8 @@ class _ChirpStackServer(_QueueServer):
         internal_service.StreamDeviceFrames = self._stream_frame_log
         gateway_service = api.GatewayServiceServicer()
         gateway_service.GetMetrics = self._get_metrics
-        gateway_service.Get = internal_service.StreamGatewayFrames = _refuse_method
+        gateway_service.Get = self._get_gateway
+        internal_service.StreamGatewayFrames = _refuse_method
         server = grpc.aio.server()
         api.add_GatewayServiceServicer_to_server(gateway_service, server)
         api.add_InternalServiceServicer_to_server(internal_service, server)
@@ -177,6 +178,11 @@ class _ChirpStackServer(_QueueServer):
         request = QueueRequest(message.dev_eui.upper(), [], False, reads_counter=True)
         for frame in (await self._process_request(request, context)).frame_log:
             yield encode_log_item(frame)
+
+    async def _get_gateway(self, message: Any, context: Any) -> Any:
+        await self._check_key(context)
+        timestamp = max((each.timestamp for each in self._list_statistics(message.gateway_id)), default=0)
+        return api.GetGatewayResponse(last_seen_at={"seconds": int(timestamp)})
 
     async def _get_metrics(self, message: Any, context: Any) -> Any:
         await self._check_key(context)
