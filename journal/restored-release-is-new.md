@@ -14,6 +14,9 @@ The undo of the undo restored the first release's move, and with it that release
 It now saves a new release of those herds, which suspends their present plans and raises `ranch_released`. Its change has
 the kind `release` instead of `undo`. A first attempt filtered the old patch, and missed what happened between the two undos.
 
+The reviewer then found that the undo of a split herd's copy of that edit released the other herds. A copy now concerns
+only its own herd, as in any other undo.
+
 ## Test
 
 `tests/plans/test_suspended_moves.py`, `test_restored_release_suspends_the_present_plan_and_raises_an_event`.

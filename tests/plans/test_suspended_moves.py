@@ -97,6 +97,14 @@ async def test_restored_release_suspends_the_present_plan_and_raises_an_event(fa
     assert (await farmer.get_herd_plan(), await farmer.deliver()) == (["A", "C"], ["A"] * 3)
 
 
+async def test_undo_of_a_copy_of_the_releases_undo_releases_only_its_herd(farmer, collars):
+    await farmer.post("/release")
+    await farmer.post("/release/undo")
+    await farmer.post("/herds", {"id": "cows", "dev_euis": collars[2:]})
+    await farmer.undo((await farmer.get_herd("cows"))["current_edit"])
+    assert (await farmer.get("/release"))["herd_ids"] == ["cows"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="An undo does not see suspended moves.")
 async def test_undo_of_its_edit_drops_a_suspended_move(farmer):
     edit = await farmer.move("B", day=1)

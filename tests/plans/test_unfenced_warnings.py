@@ -38,15 +38,16 @@ async def test_escape_from_the_previous_fence_does_not_count_as_an_entry(herd):
     assert "animals_outside" in list_codes(await herd.farmer.move("C"))
 
 
+@pytest.mark.parametrize("day", [None, 1])
 @pytest.mark.parametrize("pen_count", [MAX_PREDECESSOR_COUNT, MAX_PREDECESSOR_COUNT + 1])
-async def test_move_from_more_fences_than_a_handover_can_name_warns(farmer, pen_count):
+async def test_move_from_more_fences_than_a_handover_can_name_warns(farmer, pen_count, day):
     dev_euis = allocate_dev_euis(pen_count)
     await farmer.post("/collars", {"collars": [{"dev_eui": each, "herd_id": HERD_ID} for each in dev_euis]})
     for index, dev_eui in enumerate(dev_euis):
         geometry = make_polygon(make_rectangle(0, 200, 200, 300 + 10 * index))
         await farmer.post("/edits", {"dev_euis": [dev_eui], "geometry": geometry})
     await deliver_plan(farmer, (100, 250))
-    codes = list_codes(await farmer.post("/rejoin", {"dev_euis": dev_euis}))
+    codes = list_codes(await farmer.move("A", dev_euis, day))
     assert codes == (["no_handover"] if pen_count > MAX_PREDECESSOR_COUNT else [])
 
 

@@ -79,19 +79,19 @@ def select_herd_part(patch: Patch, herd: Herd) -> tuple[TimelinePatch, list[Edit
     return structs.replace(part, removed_moves=moves), copies
 
 
-def list_herds_to_release(state: PlanState, patch: Patch) -> set[str]:
-    """If `patch` undid a release, return the keys of its herds whose due move is from before that release."""
-    release_keys = {
-        key: move.key for key, part in patch.herds.items() for move in part.removed_moves if move.release_id
-    }
-    herd_keys = {
+def list_herds_to_release(state: PlanState, patch: Patch, herd_keys: Set[str]) -> set[str]:
+    """If `patch` undid a release, return those of `herd_keys` whose due move is from before that release."""
+    if not any(move.release_id for part in patch.herds.values() for move in part.removed_moves):
+        return set()
+    released_keys = {
         key
-        for key, herd in state.herds.items()
-        if get_due_move(herd.moves, state.now).key < release_keys.get(key, 0)
+        for key in herd_keys & state.herds.keys()
+        for move in state.herds[key].find_part(patch)[1].removed_moves
+        if move.release_id and get_due_move(state.herds[key].moves, state.now).key < move.key
     }
-    if release_keys and not herd_keys:
+    if not released_keys:
         raise SupersededError
-    return herd_keys
+    return released_keys
 
 
 def revert_patch(

@@ -1,7 +1,9 @@
 """The one assessment of risk, for operations, for changes of the map and for plans as they stand."""
 
+from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence, Set
 
+from cuesta.domain.openings import has_walkable_opening
 from cuesta.domain.state import PlanState
 from cuesta.geometry.strips import is_strip_of, parse_strip_name
 from cuesta.risk.deviations import assess_deviations
@@ -50,9 +52,10 @@ def assess_features(
 
 
 def _evaluate_exposures(
-    exposures: Iterable[Exposure], now: float, ranch_map: RanchMap, circumstances: Circumstances
+    exposures: Sequence[Exposure], now: float, ranch_map: RanchMap, circumstances: Circumstances
 ) -> list[Finding]:
     walks = WalkAssessor(ranch_map.hazards, circumstances)
+    origin_counts = _count_origins(exposures, circumstances)
     findings = []
     # These are the ids of the individual edits that give some of their collars a handover.
     handover_edit_ids = set()
@@ -64,7 +67,9 @@ def _evaluate_exposures(
             affected = dict.fromkeys(risks, dev_euis)
         elif kind == "walk":
             origin = circumstances.contents[previous_move.edit_id].fence
-            affected = walks.assess_pending_move(origin, content, dev_euis)
+            affected = walks.assess_pending_move(
+                origin, content, dev_euis, origin_counts[starts_at, move.edit_id]
+            )
         elif kind == "straggling":
             earlier = circumstances.contents[previous_move.edit_id].fence
             affected = walks.assess_stragglers(earlier, content.fence, dev_euis)
@@ -90,6 +95,21 @@ def _evaluate_exposures(
         else each
         for each in findings
     ]
+
+
+def _count_origins(exposures: Iterable[Exposure], circumstances: Circumstances) -> Counter[tuple[float, str]]:
+    """Count the different joining fences that precede each pending move, by its time and edit id."""
+    contents = circumstances.contents
+    walks = {
+        (each.step.starts_at, each.step.move.edit_id, contents[each.previous_move.edit_id].fence)
+        for each in exposures
+        if each.kind == "walk"
+    }
+    return Counter(
+        (time, edit_id)
+        for time, edit_id, origin in walks
+        if has_walkable_opening(origin, contents[edit_id].fence)
+    )
 
 
 def _has_joined_collar(affected: AffectedCollars, dev_euis: frozenset[str]) -> bool:

@@ -9,7 +9,7 @@ from cuesta.domain.holdings import Holding, list_open_fences_after, may_lose_han
 from cuesta.domain.openings import has_walkable_opening
 from cuesta.geometry.hazards import HazardHit, HazardIndex, exclude_hazards
 from cuesta.geometry.polygons import group_by_containment, is_covered
-from cuesta.protocol.fence import Fence, convert_to_degrees
+from cuesta.protocol.fence import MAX_PREDECESSOR_COUNT, Fence, convert_to_degrees
 from cuesta.risk.inputs import Circumstances, MoveContent
 from cuesta.risk.warnings import Risk, Severity
 
@@ -56,15 +56,19 @@ class WalkAssessor:
         self._list_excess_origins = cache(partial(list_excess_origins, circumstances.holdings))
 
     def assess_pending_move(
-        self, origin: Fence, move: MoveContent, dev_euis: frozenset[str]
+        self, origin: Fence, move: MoveContent, dev_euis: frozenset[str], origin_count: int
     ) -> AffectedCollars:
-        """A risk of the move itself, whichever collars make it, maps to the very object `dev_euis`."""
+        """A risk of the move itself, whichever collars make it, maps to the very object `dev_euis`.
+
+        `origin_count` is the number of joining fences from which collars make the move.
+        """
         if not move.fence.rings:
             return {_FENCE_REMOVED: dev_euis}
         risk = _find_missing_handover(origin, move)
         if risk is None:
             risk = NO_HANDOVER
-            dev_euis = self._select_incapable(dev_euis)
+            if origin_count <= MAX_PREDECESSOR_COUNT:
+                dev_euis = self._select_incapable(dev_euis)
             if not dev_euis:
                 return {}
         if is_covered(origin, move.fence):

@@ -66,11 +66,11 @@ async def undo_edit(
     query = "SELECT change_id FROM changes WHERE change_id = $1 AND kind <> 'plan'"
     change_id = await ranch.connection.fetchval(query, edit.change_id)
     patch = (await fetch_patches(ranch, [change_id])).get(change_id) or build_edit_patch(before, edit_id)
-    if released_keys := reverting.list_herds_to_release(before, patch):
+    herd_keys = {edit.herd_key} if edit.is_copy and edit.herd_key else _select_herds(before, patch, edit.kind)
+    if released_keys := reverting.list_herds_to_release(before, patch, herd_keys):
         return await release_herds(ranch, submission, before, released_keys)
     if edit.kind == "release":
         scheduled_moves = scheduled_moves or "keep"
-    herd_keys = {edit.herd_key} if edit.is_copy and edit.herd_key else _select_herds(before, patch, edit.kind)
     after = amending.revert_change(before, patch, herd_keys, scheduled_moves)
     lost_moves = _list_lost_transits(before, after)
     if scheduled_moves == "cancel":
@@ -92,7 +92,7 @@ async def undo_change(
     if (patch := (await fetch_patches(ranch, [change_id])).get(change_id)) is None:
         raise ConflictError(f"a change of kind {change.header.kind} cannot be undone", "not_undoable")
     before = await load_plans(ranch, herd_ids)
-    if released_keys := reverting.list_herds_to_release(before, patch):
+    if released_keys := reverting.list_herds_to_release(before, patch, patch.herds.keys()):
         return await release_herds(ranch, submission, before, released_keys)
     after = amending.revert_change(before, patch, _select_herds(before, patch, change.header.kind), "keep")
     findings = await _protect_later_moves(ranch, submission, change_id, _list_lost_transits(before, after))
