@@ -12,7 +12,8 @@ the collar becomes an uncertain incident and an event of that ranch. A delayed w
 Dropping every escape from a former fence was rejected: a collar that returns to its own herd holds the right paddock, and its animal can really leave it.
 The first fix required an inside report since the reuse, and the model-based test soon had an escape without one, which was hidden. Without a position, the alarm stays.
 A reviewer found two more faults in it: containment in the new fence counted as an entry of the former one, and each rejected position advanced the time that rejected the next.
-A slow clock also sent a new escape to the former ranch, so timestamps of equal age now count as just sent. The due fence counts as the animal's own too.
+A slow clock also sent a new escape to the former ranch, so timestamps of equal age now count as just sent. Only the due fence counts as the animal's own: also accepting the fence of the reuse hid an escape from a pen.
+Marking a doubtful report as having an estimated time divided its escape, so it has a field of its own.
 In a herd without a fence, nothing shows that the collar was carried, so the alarm stays, with `is_uncertain`.
 
 **Cost.** One indexed statement for each batch with an escaped report. Behind a slow network server clock, a reused collar's position shows later by that error.

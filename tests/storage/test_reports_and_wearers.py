@@ -108,17 +108,20 @@ async def test_a_slow_clock_gives_no_escape_to_the_former_animal(ranch):
 
 async def test_an_escape_from_a_fence_that_the_new_animal_may_never_have_entered_is_uncertain(ranch):
     collar = await start_reused_collar(ranch)
-    await collar.send_reports("escaped", count=2)
+    await collar.send_reports("escaped")
+    collar.frame_counter += 5
+    await collar.send_reports("escaped")
     [escape] = await list_escapes(collar)
     assert escape.is_uncertain
 
 
-async def test_a_reused_collar_in_the_fence_of_a_later_move_raises_no_escape(ranch):
+@pytest.mark.parametrize(("position", "expected_count"), [(OUTSIDE, 0), (CENTER, 1)])
+async def test_only_the_due_fence_shows_that_a_reused_collar_was_carried(ranch, position, expected_count):
     collar = await start_reused_collar(ranch)
     x, y = OUTSIDE
     await ranch.save("cows", Fence((((x - 99, y - 99), (x + 99, y - 99), (x, y + 99)),)))
-    await collar.send_reports("escaped")
-    assert await list_escapes(collar) == []
+    await collar.send_reports("escaped", position=position)
+    assert len(await list_escapes(collar)) == expected_count
 
 
 @pytest.mark.xfail(strict=True, reason="Without a fence, no position shows that the collar was carried.")

@@ -226,6 +226,7 @@ class ContainmentLog:
     def _add_member(self, report: ContainmentReport, escape: Escape) -> None:
         if report is not escape.first:
             escape.is_uncertain |= not escape.is_known_until(report)
+        escape.is_uncertain |= report.may_be_carried
         escape.last = report
         escape.position = escape.position or report.position
         if (stored := self._escapes_by_digest.get(report.digest)) and stored.first == report:

@@ -134,6 +134,7 @@ class ContainmentReport(Struct, frozen=True, gc=False, array_like=True):
     may_be_lost_report: bool = False  # It can be a replay of a report that a restore has lost.
     fence_fingerprint: int | None = None  # This is None if the fence of `version` was unknown.
     returns_known_since: float = 0.0  # The backend can have accepted and forgotten earlier inside reports.
+    may_be_carried: bool = False  # A reused collar can have left this fence without its present animal.
 
     @property
     def is_escaped(self) -> bool:

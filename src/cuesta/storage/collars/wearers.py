@@ -6,7 +6,7 @@ from asyncpg import Record
 from msgspec import structs
 
 from cuesta.domain.report_order import MAX_WEBHOOK_LATENCY_S, have_equal_ages
-from cuesta.protocol.fence import Fence, convert_to_degrees
+from cuesta.protocol.fence import NO_FENCE, Fence, convert_to_degrees
 from cuesta.protocol.records import ContainmentReport
 from cuesta.protocol.report import Containment
 from cuesta.storage.connection.database import Connection
@@ -49,11 +49,12 @@ async def select_own_reports(
     dev_euis = [dev_eui for dev_eui in reports if any(each.is_escaped for each in reports[dev_eui])]
     for row in await connection.fetch(_SELECT_WEARERS, dev_euis) if dev_euis else ():
         collar_reports = reports[row["dev_eui"]]
-        keys = {(row["ranch_id"], row[name] or 0) for name in ("first_version", "due_version")}
-        own_fences = [each.fence for each in (await fetch_assignments(connection, keys)).values()]
+        key = row["ranch_id"], row["due_version"] or 0
+        assignment = (await fetch_assignments(connection, {key})).get(key)
+        due_fence = assignment.fence if assignment else NO_FENCE
         selected = []
         for report in collar_reports:
-            if own_report := _select_own_report(row, own_fences, report, collar_reports):
+            if own_report := _select_own_report(row, due_fence, report, collar_reports):
                 selected.append(own_report)
             elif _estimate_time(report, collar_reports) <= (row["ended_at"] or 0) and (
                 event := await _record_former_escape(connection, row, report)
@@ -71,7 +72,7 @@ def _estimate_time(report: ContainmentReport, reports: Sequence[ContainmentRepor
 
 
 def _select_own_report(
-    row: Record, own_fences: Sequence[Fence], report: ContainmentReport, reports: Sequence[ContainmentReport]
+    row: Record, due_fence: Fence, report: ContainmentReport, reports: Sequence[ContainmentReport]
 ) -> ContainmentReport | None:
     if not report.is_escaped:
         return report
@@ -87,10 +88,10 @@ def _select_own_report(
         _estimate_time(each, reports) >= row["started_at"] for each in inside_reports
     ):
         return report
-    # The collar was carried out of its former fence only if it is now inside the animal's own one.
-    if report.position and any(each.rings and each.contains(report.position) for each in own_fences):
+    # The collar was carried out of its former fence only if it is now inside the animal's due one.
+    if report.position and due_fence.rings and due_fence.contains(report.position):
         return None
-    return structs.replace(report, is_time_estimated=True)  # This makes the escape uncertain.
+    return structs.replace(report, may_be_carried=True)
 
 
 async def _record_former_escape(
