@@ -35,6 +35,9 @@ receipt and no release. The slowest release took 1.4 s, service was normal after
 Nearer to capacity, two runs missed the target. At 1,100 on The Things Stack, 4 of 703 receipts failed in the tenfold burst, and service was
 normal after 7 s. At 900 on ChirpStack none failed, but 2% of the next 20 s of webhooks did, and no three seconds of those were normal.
 
+An independent tester found that four event streams counted as slow requests, so a node refused all reads for 30 s after an overload.
+Bulk requests no longer count, and one ranch's slow requests refuse only its own. The figures here precede that change.
+
 One wrong guess was that ChirpStack's enqueues never resume after a burst. That run had 6,000 collars, whose clock ran 200 times too fast.
 With 20,000 or 60,000 they resume at once.
 

@@ -17,6 +17,7 @@ class Requests:
     def __init__(self):
         self.late_receipt_time = time.monotonic()
         self.overload_time = -math.inf
+        self.path = ""
         self.started = []
         self.refusals = []
         self.may_finish = asyncio.Event()
@@ -32,7 +33,7 @@ class Requests:
         await asyncio.gather(*self._tasks)
 
     async def _run(self, method, ranch_id, is_urgent):
-        scope = {"method": method, "path": f"/v1/ranches/{ranch_id}"}
+        scope = {"method": method, "path": f"/v1/ranches/{ranch_id}{self.path}", "headers": []}
         try:
             async with self._admission.admit_request(ranch_id, scope, is_urgent, len(self.started)):
                 self.started.append((method, ranch_id))
@@ -99,11 +100,16 @@ async def test_a_backlog_in_an_overload_starts_a_limit_that_lasts_until_its_repe
     assert len(requests.started) > 100
 
 
-async def test_slow_requests_do_not_accumulate_under_the_limit(requests, monkeypatch):
+@pytest.mark.parametrize(
+    ("path", "expected_count"), [("", overload.MAX_SLOW_API_REQUESTS), ("/events/stream", 20)]
+)
+async def test_slow_requests_are_limited_and_block_no_other_ranch(
+    requests, monkeypatch, path, expected_count
+):
     monkeypatch.setattr(overload, "MAX_API_SLOT_TIME_S", 0)
-    requests.late_receipt_time = math.inf
-    for _ in range(20):
-        await requests.send_requests(1)
+    requests.late_receipt_time, requests.path = math.inf, path
+    for ranch_id in ["north"] * 20 + ["south"]:
+        await requests.send_requests(1, ranch_id=ranch_id)
         for _ in range(5):  # The slot is then free again.
             await asyncio.sleep(0)
-    assert len(requests.started) == overload.MAX_SLOW_API_REQUESTS
+    assert requests.started == [("GET", "north")] * expected_count + [("GET", "south")]

@@ -66,7 +66,8 @@ API_LIMIT_DURATION_S = 2 * HEARTBEAT_INTERVAL_S  # This counts from the latest r
 MAX_API_SLOT_TIME_S = 0.05 * WEBHOOK_BUDGET_S
 API_SLOT_IDLE_RATIO = 4  # Within that time, a slot stays unused for this multiple of each request.
 MAX_API_BACKLOG = 24  # With this many requests in progress, shedding starts the limit too.
-MAX_SLOW_API_REQUESTS = 4  # While this many have outlasted their slot, further ones are refused.
+# A request is refused while this many of its ranch, or of different ranches, have outlasted their slot.
+MAX_SLOW_API_REQUESTS = 4
 MAX_WAITING_API_REQUESTS = 16
 MAX_WAITING_API_REQUESTS_PER_RANCH = 8
 # Refusing costs CPU time too, so `Retry-After` grows until refused requests return at this rate per second.

@@ -24,12 +24,13 @@ class _RequestSlot:
     def __init__(self) -> None:
         self.refused_at = -math.inf
         self._lock = asyncio.Lock()
-        self._running_count = 0
+        self._running_counts: Counter[str] = Counter()  # The key is the ranch id.
         self._waiting_counts: Counter[str] = Counter()  # The key is the ranch id.
         self._retries_end_at = 0.0  # At `API_RETRY_RATE`, all refused requests have returned by then.
 
     @asynccontextmanager
-    async def acquire(self, ranch_id: str) -> AsyncIterator[None]:
+    async def acquire(self, ranch_id: str, is_bulk: bool) -> AsyncIterator[None]:
+        """A bulk request, such as an event stream, lasts long at any load, so it never counts as slow."""
         self._check_capacity(ranch_id)
         self._waiting_counts[ranch_id] += 1
         try:
@@ -38,18 +39,19 @@ class _RequestSlot:
             self._waiting_counts -= Counter([ranch_id])
         holding = asyncio.create_task(asyncio.sleep(overload.MAX_API_SLOT_TIME_S))
         holding.add_done_callback(lambda _: self._lock.release())
-        self._running_count += 1
+        running = Counter({ranch_id: int(not is_bulk)})
+        self._running_counts += running
         started_at = time.monotonic()
         try:
             yield
         finally:
-            self._running_count -= 1
+            self._running_counts -= running
             idle_time_s = overload.API_SLOT_IDLE_RATIO * (time.monotonic() - started_at)
             asyncio.get_running_loop().call_later(idle_time_s, holding.cancel)
 
     def _check_capacity(self, ranch_id: str) -> None:
         if (
-            self._running_count >= overload.MAX_SLOW_API_REQUESTS
+            max(len(self._running_counts), self._running_counts[ranch_id]) >= overload.MAX_SLOW_API_REQUESTS
             or self._waiting_counts.total() >= overload.MAX_WAITING_API_REQUESTS
             or self._waiting_counts[ranch_id] >= overload.MAX_WAITING_API_REQUESTS_PER_RANCH
         ):
@@ -88,7 +90,8 @@ class ApiAdmission:
         """
         if is_urgent or not self._is_limited(running_count) or not scope["path"].startswith("/v1/"):
             return nullcontext()
-        return (self._read_slot if scope["method"] in ("GET", "HEAD") else self._write_slot).acquire(ranch_id)
+        slot = self._read_slot if scope["method"] in ("GET", "HEAD") else self._write_slot
+        return slot.acquire(ranch_id, overload.is_bulk_request(scope))
 
     def _is_limited(self, running_count: int) -> bool:
         now = time.monotonic()
