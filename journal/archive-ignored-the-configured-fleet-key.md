@@ -6,5 +6,6 @@ failed too, because `generated.env` had the unused key.
 
 Rendering now applies that setting first. Refusing it, as a rotation does, would have made the operator overwrite the only key of the
 existing archive. That key therefore stays on the hosts, for decryption alone. After the next base backup, the fleet key suffices.
+An independent reviewer found that the timeline histories never expire, so each base backup now encrypts them again.
 
 The tests are `test_fleet_key_of_the_settings_encrypts_the_archive` and `test_object_under_a_former_recovery_key_stays_readable`.

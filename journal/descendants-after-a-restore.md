@@ -10,4 +10,5 @@ database came from an earlier backup, and had revoked the creator without knowin
 **Test.** `test_ended_token_takes_its_descendants_with_it` in `tests/storage/test_access_after_restores.py`.
 
 **Existing databases.** Such tokens were first thought to be unrecognizable. The access log does show a token that was ended while it was
-suspended, so migration 0151 revokes what it had created.
+suspended, so migration 0151 revokes what it had created for others. Its first version also revoked the same person's devices. An
+independent reviewer showed that this locked out an owner who had replaced her phone.

@@ -13,6 +13,9 @@ uploaded the next timeline. A later restore followed the highest timeline, so it
 PostgreSQL has no setting for the new timeline. It takes the first one without a history file, so the recovery is given empty files up
 to the end of the used ranges. It asks for each number, which is why histories now come from a local directory.
 
+The first version took the latest upload of any object. An independent reviewer put one old segment back, and the restore followed the
+abandoned timeline. Only each range's last segment counts now, and a lower range must lead by 30 s.
+
 If two databases were uploading in turn, the restore asks for `--timeline`. `deploy check` reports that case, and also a rehearsal of
 release 0.3.0, which lies in the same range. A restore and the check now list the whole archive.
 

@@ -29,6 +29,7 @@ from cuesta.deploy.archive.wal import (
     build_restore_command,
     download_wal_file,
     limit_pending_segments,
+    reencrypt_histories,
     upload_wal_file,
 )
 from cuesta.deploy.credentials import Secrets
@@ -239,6 +240,23 @@ def test_restore_needs_a_timeline_if_two_databases_were_uploading(bucket, monkey
         find_current_timeline(bucket)
     uploads.append((now + timedelta(hours=1), 1))  # A standby uploads a segment of its former timeline.
     assert find_current_timeline(bucket) == 2
+
+
+async def test_object_that_was_put_back_selects_no_abandoned_timeline(bucket):
+    for stem in (format_stem(1), format_stem(2), format_stem(2, timeline=500)):
+        bucket.upload_stream(stem, BytesIO())
+    await asyncio.sleep(1)  # The bucket's times are whole seconds.
+    bucket.upload_stream(format_stem(1), BytesIO())
+    assert find_current_timeline(bucket) == 500
+
+
+def test_reencrypted_history_needs_no_former_recovery_key(bucket):
+    bucket.upload_stream("wals/00000002.history", BytesIO(b"history"))
+    archive = msgspec.structs.replace(bucket.archive, recovery_key=Secrets.generate().recovery_key)
+    former_keys = [bucket.archive.recovery_key]
+    reencrypt_histories(Bucket(msgspec.structs.replace(archive, former_recovery_keys=former_keys)))
+    Bucket(archive).download_stream("wals/00000002.history.zst.age", output := BytesIO())
+    assert output.getvalue() == b"history"
 
 
 def test_clock_that_is_ahead_expires_no_backup(bucket, monkeypatch):

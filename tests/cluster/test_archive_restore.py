@@ -26,6 +26,7 @@ from cuesta.deploy.archive import wal
 from cuesta.deploy.archive.base_backups import list_base_backups, upload_base_backup
 from cuesta.deploy.archive.bootstrap import TARGET_FILE, RecoveryTarget
 from cuesta.deploy.archive.bucket import Bucket, read_archive
+from cuesta.deploy.archive.timelines import MAX_COPY_REORDERING
 from cuesta.deploy.archive.wal import build_archive_parameters, upload_wal_file
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import write_state
@@ -379,7 +380,7 @@ async def test_rehearsal_leaves_the_archive_to_the_database_that_keeps_running(
         async with copy.run_server() as copied_database:
             await add_ranch(copied_database, "rehearsed")
             await copy.archive_current_segment()
-        await asyncio.sleep(1)  # The bucket's times are whole seconds.
+        await asyncio.sleep(MAX_COPY_REORDERING.seconds + 2)  # The bucket's times are whole seconds.
         await add_ranch(database, "later")
     host = Host(deployment_directory, directory / "new")
     assert await host.restore_ranch_ids() == {"archived", "later"}

@@ -9,7 +9,7 @@ from cuesta.storage.maintenance.backup import finish_archive_restore, restore_ba
 from cuesta.storage.maintenance.restored_tokens import list_suspended_tokens, reinstate_tokens
 from cuesta.storage.maintenance.schema import MIGRATION_DIRECTORY
 from cuesta.storage.notifications import destinations
-from cuesta.storage.people.access_changes import revoke_token, set_role
+from cuesta.storage.people.access_changes import set_role
 from cuesta.storage.people.tokens import log_token_changes
 from tests.restores.access import ACCESS_WEIGHTS, Installation
 from tests.storage.test_after_restore import run_guide
@@ -79,15 +79,15 @@ async def test_upgrade_ends_the_access_that_a_restore_of_release_0_3_has_revived
     ana, lost_phone = [await installation.create_token(name) for name in ("Ana", "Berta")]
     await installation.create_token("gate-script", ana)
     phone = await installation.create_token("Berta", lost_phone)
-    await revoke_token(database, installation.ranch_id, lost_phone.id, phone.id)
     await installation.create_token("Eva", is_invitation=True)
     await finish_archive_restore(database)
     await reinstate_tokens(
-        database, [each.id for each in await list_suspended_tokens(database) if each.id != ana.id]
+        database,
+        [each.id for each in await list_suspended_tokens(database) if each.id not in (ana.id, lost_phone.id)],
     )
     async with database.write() as connection:
         await connection.execute("UPDATE tokens SET is_suspended = false")
-        await log_token_changes(connection, None, "token_revoked", [ana])
+        await log_token_changes(connection, None, "token_revoked", [ana, lost_phone])
         await connection.execute(
             "UPDATE tokens SET invitation_expires_at = now() + '1 day' WHERE name = 'Eva'"
         )

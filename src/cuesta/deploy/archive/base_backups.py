@@ -18,7 +18,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from cuesta.deploy.archive.bucket import ENCRYPTED_SUFFIX, Bucket
-from cuesta.deploy.archive.wal import claim_archive, delete_earlier_wal, get_timeline
+from cuesta.deploy.archive.wal import claim_archive, delete_earlier_wal, get_timeline, reencrypt_histories
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.probes import query_value
 
@@ -47,6 +47,7 @@ async def upload_base_backup(bucket: Bucket, superuser_url: str) -> None:
     if first_segment is None or system_id is None:
         raise ClusterError("the database is unavailable, or no longer the primary")
     await asyncio.to_thread(claim_archive, bucket, system_id)
+    await asyncio.to_thread(reencrypt_histories, bucket)
     backup_id = f"{datetime.now(UTC):%Y%m%dT%H%M%S.%fZ}"
     await asyncio.to_thread(_upload_data_directory, bucket, superuser_url, backup_id)
     description = msgspec.json.encode(BaseBackup(backup_id, first_segment, datetime.now(UTC)))

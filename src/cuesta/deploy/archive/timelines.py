@@ -27,6 +27,7 @@ from cuesta.deploy.archive.wal import (
 from cuesta.deploy.errors import ClusterError
 
 TIMELINE_RANGE_SIZE = 500
+MAX_COPY_REORDERING = timedelta(seconds=30)  # A copy of a bucket writes several objects at once.
 
 _CONCURRENCY_PERIOD = timedelta(minutes=5)
 _HISTORY_LINE_PATTERN = re.compile(rb"^(\d+)\t([0-9A-F]+)/([0-9A-F]+)", re.MULTILINE)
@@ -45,12 +46,26 @@ def find_current_timeline(bucket: Bucket) -> int:
         if uploaded_at > uploads[-1][0] - _CONCURRENCY_PERIOD
     )
     timelines = [timeline for timeline, _ in groupby(recent_timelines)]
-    if len(timelines) > len(set(timelines)) + 1:  # One repetition is a return to the former database.
+    candidates = set(timelines)
+    if len(last_timelines) > 1 and len(timelines) <= len(candidates) + 1:  # No two were uploading in turn.
+        candidates = {last_timelines[each] for each in _list_latest_ranges(bucket)} or candidates
+    if len(candidates) > 1:
         raise ClusterError(
-            f"the databases on timelines {' and '.join(map(str, sorted(set(timelines))))} both upload to "
+            f"the databases on timelines {' and '.join(map(str, sorted(candidates)))} both upload to "
             f"{bucket.archive.url}; stop the copy, or choose with `cuesta deploy restore --timeline`"
         )
-    return timelines[-1]
+    return candidates.pop()
+
+
+def _list_latest_ranges(bucket: Bucket) -> list[int]:
+    """Return the range whose last segment is the latest upload, and each higher one that is close behind.
+
+    The time of any other object says nothing, because an operator can have put it back.
+    """
+    segments = sorted(list_segments(bucket, format_segment_name(1, 0)).items())
+    times = {get_timeline(name) // TIMELINE_RANGE_SIZE: uploaded_at for name, uploaded_at in segments}
+    latest = max(reversed(times), key=times.__getitem__, default=0)
+    return [each for each in times if each >= latest and times[latest] - times[each] <= MAX_COPY_REORDERING]
 
 
 def prepare_histories(bucket: Bucket, backup: BaseBackup, timeline: int | None, spool_directory: Path) -> str:

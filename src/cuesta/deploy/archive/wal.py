@@ -93,6 +93,14 @@ def upload_wal_file(bucket: Bucket, path: Path) -> None:
     bucket.upload_stream(_get_directory(path.name) + path.name, BytesIO(path.read_bytes()))
 
 
+def reencrypt_histories(bucket: Bucket) -> None:
+    """Every restore needs these files, and they never expire, so none may stay under a former key."""
+    for name in bucket.list_objects(WAL_PREFIX) if bucket.archive.former_recovery_keys else ():
+        if name.endswith(f".history{ENCRYPTED_SUFFIX}"):
+            bucket.download_stream(name, history := BytesIO())
+            bucket.upload_stream(name.removesuffix(ENCRYPTED_SUFFIX), BytesIO(history.getvalue()))
+
+
 def _is_archived(bucket: Bucket, segment_name: str) -> bool:
     """A segment that is older than its history file can be of a failed promotion to the same timeline."""
     upload_times = bucket.list_objects(

@@ -1,11 +1,11 @@
 -- In release 0.3.0, ending a suspended token left the tokens that it had created. Only a suspended token has a
--- `revoked_at` before the entry of its revocation.
+-- `revoked_at` before the entry of its revocation. A device of the same person stays: it can be the replacement.
 WITH RECURSIVE exposed AS (
     SELECT token_id, person_id FROM tokens JOIN access_log ON token_id::text = details ->> 'token_id'
     WHERE action = 'token_revoked' AND author = 'administrator' AND revoked_at < occurred_at
     UNION
     SELECT child.token_id, child.person_id FROM tokens child JOIN exposed ON created_by = exposed.token_id
-    WHERE invitation_hash IS NULL OR token_hash IS NULL OR child.person_id = exposed.person_id
+    WHERE token_hash IS NULL OR (invitation_hash IS NULL AND child.person_id <> exposed.person_id)
 ), revoked AS (
     UPDATE tokens SET revoked_at = now(), is_suspended = false
     WHERE token_id IN (SELECT token_id FROM exposed) AND (revoked_at IS NULL OR is_suspended) RETURNING *
