@@ -37,9 +37,8 @@ UNIT_PROGRAMS = {
 # This matches the lines of patroni.yml and nginx.conf that list the hosts. Both services apply them on
 # SIGHUP.
 HOST_LINE_PATTERN = re.compile(rb"^ +(- hostssl|server \d).*\n", re.MULTILINE)
-TOKEN_LINE_PATTERN = re.compile(
-    rb"^CUESTA_WEBHOOK_TOKEN.*\n", re.MULTILINE
-)  # So does the ingress with these.
+# So does the ingress with these.
+TOKEN_LINE_PATTERN = re.compile(rb"^CUESTA_WEBHOOK_TOKEN.*\n", re.MULTILINE)
 RELOADED_UNITS = ("database", "nginx", "ingress")
 
 

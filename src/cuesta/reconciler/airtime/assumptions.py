@@ -70,9 +70,8 @@ class Assumptions:
         bound_s = min(self._bound_airtime_s(each, spent, assumed, now, is_release) for each in measurements)
         if is_release and not any(each.is_complete for each in measurements):
             bound_s = 0.0
-        log = self.measurements.get(
-            "log", Measurement()
-        )  # Statistics can be lost, and disprove no logged frame.
+        # Statistics can be lost, and disprove no logged frame.
+        log = self.measurements.get("log", Measurement())
         return min(total_s, max(bound_s, _subtract_spent(log, log.listed_charges, spent, now)))
 
     def _has_lost_charges(self, now: float) -> bool:
@@ -92,9 +91,8 @@ class Assumptions:
         if is_release and measurement.is_complete:
             charges = measurement.listed_charges
             if now < measurement.measured_at + STATISTICS_DELAY_S:
-                if (
-                    earlier_s > recent_s
-                ):  # The recent assumptions are taken to be as true as the earlier ones.
+                # The recent assumptions are taken to be as true as the earlier ones.
+                if earlier_s > recent_s:
                     recent_s *= min(_subtract_spent(measurement, charges, spent, now) / earlier_s, 1.0)
                 recent_s = min(recent_s, _MAX_RECENT_FRACTION * self._limit_s)
         if self._has_lost_charges(now):
