@@ -34,6 +34,7 @@ A reviewer tried the first version on ChirpStack 4.20.2, and found these defects
   no logged frame can be disproved, and `check` reports late statistics.
 - **Half of an allowance for recent assumptions** stopped a release at 10.4 s beside 60 unanswered sensors. A release now scales them by the share of the earlier ones that the records confirm.
   Fences still wait for them, except just after a read of the log. Only a global key removes that wait.
+- **`check` called a new gateway's short log good**, although it shows nothing about the limit. Its status is now `unknown`.
 
 ## What has no fix
 

@@ -18,6 +18,8 @@ from tests.reproductions.support.ranches import Animal
         ({"silent_gateway_ids": {"barn"}}, ["Gateway statistics"]),
         ({"unreadable_gateway_ids": {"barn"}}, ["Gateway statistics"]),
         ({"private_downlink_gateway_ids": {"barn"}}, ["Private gateways"]),
+        ({"statistics_delay_s": 300}, ["Gateway statistics"]),
+        ({"log_duration_s": 0}, ["Gateway frame log"]),
         ({"gateway_log_length": 5}, ["Gateway frame log"]),
         ({"devices": {}}, ["Device frame logs"]),
     ],
@@ -29,6 +31,7 @@ async def test_check_names_the_missing_record(request, settings, expected_names)
     vars(mock).update({"statistics_delay_s": 0, "devices": {device.dev_eui: device}} | settings)
     for _ in range(8):
         append_log_entry(device, "UnconfirmedDataUp", {}, build_tx_info(868_100_000, 12))
+    device.log[0].time.seconds -= settings.get("log_duration_s", 4000)
     async with aclosing(ChirpStackApi(mock.url, "key", timeout_s=60)) as server:
         findings = await check_records(server, "", [device.dev_eui])
     assert [each.setting for each in findings if each.status != "ok"] == expected_names

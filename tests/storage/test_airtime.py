@@ -15,6 +15,7 @@ from cuesta.domain.airtime import LEASE_CHARGE_DURATION_S, LEASE_DURATION_S
 from cuesta.lorawan.airtime import DataRate
 from cuesta.lorawan.regions import EU868, Channel
 from cuesta.lorawan.server_records import GatewayHour, GatewayLog, LoggedDownlink
+from cuesta.reconciler.airtime.assumptions import Measurement
 from cuesta.reconciler.airtime.charges import Charges
 from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.airtime.reservation import Reservation
@@ -384,3 +385,11 @@ async def test_statistics_disprove_no_frame_that_they_can_lack(database, reporte
     process.account.charge_other_frames(100, 36, is_assumed=True)
     hour = structs.replace(build_sf7_hour(0), reported_timestamp=reported_timestamp)
     assert bool(await measure_and_send(process, 300, hour, log=log)) == is_sent
+
+
+async def test_late_statistics_disprove_no_frame_from_after_the_latest_read_of_the_log(database):
+    process = Process(database)
+    process.account.assumptions.measurements["log"] = Measurement(250, [], [], is_complete=True)
+    process.account.charge_other_frames(260, 36, is_assumed=True)
+    hour = structs.replace(build_sf7_hour(0), reported_timestamp=100)
+    assert await measure_and_send(process, 335, hour) == 0

@@ -103,6 +103,8 @@ async def _check_gateway_log(server: ChirpStackApi, gateway_id: str, uplink_coun
     value = f"{len(entries)} frames in {duration_s // 60:.0f} min ({gateway_id})"
     if duration_s < HOUR_S and len(entries) < uplink_count:
         return Finding("Gateway frame log", "change", value, _GATEWAY_LOG_ADVICE)
+    if duration_s < HOUR_S:
+        return Finding("Gateway frame log", "unknown", value, "Check again in an hour.")
     return Finding("Gateway frame log", "ok", value)
 
 
