@@ -250,6 +250,17 @@ async def test_object_that_was_put_back_selects_no_abandoned_timeline(bucket):
     assert find_current_timeline(bucket) == 500
 
 
+async def test_copied_range_needs_a_choice_but_its_history_does_not(bucket, monkeypatch):
+    monkeypatch.setattr("cuesta.deploy.archive.timelines.MAX_COPY_REORDERING", timedelta())
+    for stem in (format_stem(1), format_stem(2, 500), "wals/00000002.history", format_stem(3, 500)):
+        bucket.upload_stream(stem, BytesIO())
+        await asyncio.sleep(1)
+    assert find_current_timeline(bucket) == 500
+    bucket.upload_stream(format_stem(1), BytesIO())
+    with pytest.raises(ClusterError, match="--timeline"):
+        find_current_timeline(bucket)
+
+
 def test_reencrypted_history_needs_no_former_recovery_key(bucket):
     bucket.upload_stream("wals/00000002.history", BytesIO(b"history"))
     archive = msgspec.structs.replace(bucket.archive, recovery_key=Secrets.generate().recovery_key)

@@ -65,7 +65,16 @@ def _list_latest_ranges(bucket: Bucket) -> list[int]:
     segments = sorted(list_segments(bucket, format_segment_name(1, 0)).items())
     times = {get_timeline(name) // TIMELINE_RANGE_SIZE: uploaded_at for name, uploaded_at in segments}
     latest = max(reversed(times), key=times.__getitem__, default=0)
-    return [each for each in times if each >= latest and times[latest] - times[each] <= MAX_COPY_REORDERING]
+    first_times = {
+        get_timeline(name) // TIMELINE_RANGE_SIZE: uploaded_at for name, uploaded_at in segments[::-1]
+    }
+    # If even its first segment follows a higher range, the whole range was copied.
+    return [
+        each
+        for each in times
+        if each == latest
+        or (each > latest and not first_times[latest] <= times[each] < times[latest] - MAX_COPY_REORDERING)
+    ]
 
 
 def prepare_histories(bucket: Bucket, backup: BaseBackup, timeline: int | None, spool_directory: Path) -> str:

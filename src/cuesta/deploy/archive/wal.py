@@ -7,7 +7,7 @@ import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from datetime import datetime
+from datetime import UTC, datetime
 from io import BytesIO
 from pathlib import Path
 
@@ -199,9 +199,12 @@ def list_segments(bucket: Bucket, first_name: str) -> dict[str, datetime]:
 
 
 def list_uploads(bucket: Bucket) -> list[tuple[datetime, int]]:
-    """Return the bucket's modification time and the timeline of each WAL file, oldest first."""
+    """Return the bucket's modification time and the timeline of each WAL file, oldest first.
+
+    A history file gets the epoch, because any database can upload it again.
+    """
     return sorted(
-        (uploaded_at, get_timeline(file_name))
+        (datetime.fromtimestamp(0, UTC) if ".history" in name else uploaded_at, get_timeline(file_name))
         for name, uploaded_at in bucket.list_objects(WAL_PREFIX).items()
         if _SEGMENT_PATTERN.match(file_name := _get_file_name(name)) or file_name.endswith(".history")
     )
