@@ -141,3 +141,13 @@ async def test_a_report_without_a_fix_does_not_restore_an_erased_position(ranch)
     await collar.deliver_uplink(uplink)
     await collar.send_reports(position=(0, 0))
     assert (await collar.get_status()).position is None
+
+
+async def test_a_report_without_a_fix_hides_no_escape_of_a_reused_collar(ranch):
+    collar = await start_reused_collar(ranch)
+    for containment in ("contained", "not_entered"):
+        await collar.send_reports(containment)
+    x, y = OUTSIDE
+    await ranch.save("cows", Fence((((x - 99, y - 99), (x + 99, y - 99), (x, y + 99)),)))
+    await collar.send_reports("escaped", position=OUTSIDE)
+    assert len(await list_escapes(collar)) == 1

@@ -18,7 +18,11 @@ _SELECT_WEARERS = f"""
     SELECT dev_eui, ranch_id, retired_at, reuse.*, (
         SELECT reported_version FROM contacts
         WHERE dev_eui = c.dev_eui AND containment >= {Containment.CONTAINED}
-    ) AS entered_version, (SELECT versions[1] FROM cohorts WHERE cohort_id = c.cohort_id) AS due_version
+    ) AS entered_version, (SELECT versions[1] FROM cohorts WHERE cohort_id = c.cohort_id) AS due_version,
+    EXISTS (  -- A report without a fix replaces the containment that showed an entry.
+        SELECT FROM incidents i WHERE dev_eui = c.dev_eui AND kind = 'unfenced'
+            AND i.started_at >= reuse.started_at
+    ) AS may_have_entered
     FROM collars c LEFT JOIN LATERAL (
         SELECT p.started_at, p.first_version, former.ranch_id AS former_ranch_id, former.ended_at
         FROM periods p JOIN periods former ON (former.dev_eui, former.index) = (p.dev_eui, p.index - 1)
@@ -89,7 +93,8 @@ def _select_own_report(
     ):
         return report
     # The collar was carried out of its former fence only if it is now inside the animal's due one.
-    if report.position and due_fence.rings and due_fence.contains(report.position):
+    is_in_due_fence = report.position and due_fence.rings and due_fence.contains(report.position)
+    if is_in_due_fence and not row["may_have_entered"]:
         return None
     return structs.replace(report, may_be_carried=True)
 
