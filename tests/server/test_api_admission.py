@@ -1,6 +1,7 @@
 """The limit on API requests while receipts are waiting for a node."""
 
 import asyncio
+import contextlib
 import math
 import time
 
@@ -113,3 +114,14 @@ async def test_slow_requests_are_limited_and_block_no_other_ranch(
         for _ in range(5):  # The slot is then free again.
             await asyncio.sleep(0)
     assert requests.started == [("GET", "north")] * expected_count + [("GET", "south")]
+
+
+async def test_idle_workers_are_not_limited_after_an_overload(requests):
+    await requests.send_requests(100)
+    await requests.finish_requests()
+    requests.late_receipt_time, requests.overload_time = (
+        -math.inf,
+        time.monotonic() - overload.API_LIMIT_DURATION_S,
+    )
+    scope = {"method": "GET", "path": "/v1/ranches/north"}
+    assert isinstance(requests._admission.admit_request("north", scope, False, 0), contextlib.nullcontext)

@@ -101,4 +101,6 @@ class ApiAdmission:
         overloaded_at = self._get_overload_time()
         refused_at = max(self._read_slot.refused_at, self._write_slot.refused_at)
         expects_repetitions = min(overloaded_at, refused_at) > now - overload.MAX_RETRY_AFTER_S
-        return expects_repetitions or (overloaded_at > since and running_count >= overload.MAX_API_BACKLOG)
+        if expects_repetitions:  # The slots admit less than an ordinary load, so idle workers need no limit.
+            return running_count >= overload.MAX_SLOW_API_REQUESTS
+        return overloaded_at > since and running_count >= overload.MAX_API_BACKLOG
