@@ -88,6 +88,16 @@ async def test_an_undo_drops_a_colleagues_transit_fence_only_after_a_review(farm
     assert await farmer.get_herd_plan() == ["A", "C"]
 
 
+async def test_a_restored_release_suspends_a_colleagues_pen_only_after_a_review(farmer, collars):
+    colleague = Farmer(replace(farmer.ranch, token=(await farmer.ranch.admin.create_token("Luis")).token))
+    await farmer.post("/release")
+    path = f"/changes/{(await farmer.post('/release/undo'))['changes']['id']}/undo"
+    await colleague.move("Pen", collars[:1])
+    await farmer.post(path, refusal="plan_changed")
+    await farmer.post(path, expected_changes=(await farmer.post(path, dry_run="true"))["changes"]["digest"])
+    assert await farmer.get_herd_plan() == [None]
+
+
 @pytest.mark.parametrize(
     "herd_count",
     [2, pytest.param(401, marks=pytest.mark.xfail(strict=True, reason="The digest would not fit in a URL."))],

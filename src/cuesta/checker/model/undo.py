@@ -81,8 +81,6 @@ def undo_edit(ranch: RanchModel, undo: operations.UndoEdit) -> None:
 
 def protect_later_moves(before: RanchModel, ranch: RanchModel, undo: operations.Operation) -> None:
     """Refuse an undo that has not been reviewed, if it drops a later move of another author."""
-    if ranch.is_released_by(undo.label):
-        return
     if isinstance(undo, operations.UndoEdit):
         change = before.changes[undo.edit_name.partition(".")[0]]
     elif isinstance(undo, operations.UndoChange):
@@ -97,7 +95,14 @@ def protect_later_moves(before: RanchModel, ranch: RanchModel, undo: operations.
         for move in set(before.list_live_moves(key)).difference(ranch.timelines[key])
         if move.destination_s is not None and move.sequence > change.sequence
     ]
-    if isinstance(undo, operations.UndoEdit) and undo.scheduled_moves == "cancel":
+    if ranch.is_released_by(undo.label):
+        authors = [
+            move.author
+            for key in before.timelines
+            for move in set(before.list_live_moves(key)).difference(ranch.timelines[key])
+            if move.sequence > change.sequence
+        ]
+    elif isinstance(undo, operations.UndoEdit) and undo.scheduled_moves == "cancel":
         authors += [
             before.reassigning_authors.get(move.name, move.author)
             for old_moves, moves in pair_plans(before, ranch)

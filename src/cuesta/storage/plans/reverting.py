@@ -7,7 +7,7 @@ from cuesta.domain.change_sets import compare_states
 from cuesta.domain.editing import ScheduledMovePolicy
 from cuesta.domain.patches import build_edit_patch
 from cuesta.domain.state import NO_HERD, EditDraft, PlanState
-from cuesta.domain.timelines import Patch, list_live_moves
+from cuesta.domain.timelines import Patch, list_live_moves, list_pending_moves
 from cuesta.risk.warnings import Finding, MoveReference, Risk
 from cuesta.storage.collars.ear_tags import resolve_collars
 from cuesta.storage.edits.edit_records import Edit, fetch_edit
@@ -68,6 +68,10 @@ async def undo_edit(
     patch = (await fetch_patches(ranch, [change_id])).get(change_id) or build_edit_patch(before, edit_id)
     herd_keys = {edit.herd_key} if edit.is_copy and edit.herd_key else _select_herds(before, patch, edit.kind)
     if released_keys := reverting.list_herds_to_release(before, patch, herd_keys):
+        lost_moves = _list_moves_to_suspend(before, released_keys)
+        await _protect_later_moves(
+            ranch, submission, edit.change_id, lost_moves, expected_version is not None
+        )
         return await release_herds(ranch, submission, before, released_keys)
     if edit.kind == "release":
         scheduled_moves = scheduled_moves or "keep"
@@ -93,6 +97,9 @@ async def undo_change(
         raise ConflictError(f"a change of kind {change.header.kind} cannot be undone", "not_undoable")
     before = await load_plans(ranch, herd_ids)
     if released_keys := reverting.list_herds_to_release(before, patch, patch.herds.keys()):
+        await _protect_later_moves(
+            ranch, submission, change_id, _list_moves_to_suspend(before, released_keys)
+        )
         return await release_herds(ranch, submission, before, released_keys)
     after = amending.revert_change(before, patch, _select_herds(before, patch, change.header.kind), "keep")
     findings = await _protect_later_moves(ranch, submission, change_id, _list_lost_transits(before, after))
@@ -152,6 +159,17 @@ async def _load_edit(
 
 def _select_herds(state: PlanState, patch: Patch, kind: str) -> Set[str]:
     return state.herds.keys() if kind == "release" else patch.herds.keys()
+
+
+def _list_moves_to_suspend(state: PlanState, herd_keys: Set[str]) -> list[tuple[str, float]]:
+    """Return the edit id and the start time of each move that a release of `herd_keys` would suspend."""
+    timelines = [list_pending_moves(state.herds[key].moves, state.now) for key in herd_keys]
+    timelines += (
+        list_live_moves(each.individual_moves, state.now)
+        for each in state.cohorts
+        if each.herd_key in herd_keys
+    )
+    return [(move.original_edit_id or move.edit_id, move.starts_at) for moves in timelines for move in moves]
 
 
 def _list_lost_transits(before: PlanState, after: PlanState) -> list[tuple[str, float]]:
