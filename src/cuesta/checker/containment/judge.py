@@ -131,7 +131,8 @@ class ContainmentJudge:
             origin, destination, list(self.hazards.values()), is_announced=bool(codes & UNFENCED_CODES)
         )
         # One body can make a collar pass through a fence between two observations. Its walk starts the gap.
-        if (passed := observation.preceding_geometry) not in (None, origin):
+        passed = observation.preceding_geometry
+        if observation.version != previous.version and passed not in (None, origin):
             animal.gap.is_announced |= any(
                 each.codes & UNFENCED_CODES and each.time_s <= observation.time_s
                 for each in animal.announcements.list_transitions(passed)
