@@ -13,6 +13,7 @@ import pytest
 from cuesta.client.api import CuestaClient
 from cuesta.client.transport import ApiError, InvalidArgumentError, RetryPolicy, UnavailableError
 from cuesta.deploy.credentials import TlsIdentity
+from cuesta.schema.proof import ProofSubject
 
 DISCONNECT = b""
 NO_RESPONSE = None
@@ -270,3 +271,13 @@ async def test_a_truncated_or_replaced_success_is_repeated(body):
         assert [attempt.is_successful for attempt in attempts] == [False, True]
         with pytest.raises(UnavailableError, match="truncated"):
             await send_write([url], timeout_s=0)
+
+
+async def test_a_truncated_json_export_is_no_result():
+    truncated = b"HTTP/1.1 200 -\r\nContent-Type: application/json\r\nConnection: close\r\n\r\n{"
+    async with (
+        serve_responses(truncated) as (url, _),
+        CuestaClient(url, "token", retry=RetryPolicy(0)) as client,
+    ):
+        with pytest.raises(UnavailableError, match="truncated"):
+            await client.select_ranch("loma").export_proof(ProofSubject(herd_id="cows"))

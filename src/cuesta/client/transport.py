@@ -288,9 +288,11 @@ class Transport:
 def _find_body_error(attempt: Attempt, content_type: str | None) -> str | None:
     """A proxy can replace a response, or truncate one whose end it marks by closing the connection."""
     request = attempt.request
-    if (content_type or "").lower().startswith("text/html"):
+    content_type = (content_type or "").lower()
+    if content_type.startswith("text/html"):
         return "the response is a web page, not an answer of the API"
-    if request.expects_json or (request.method != "GET" and attempt.status != HTTPStatus.NO_CONTENT):
+    expects_json = request.expects_json or request.method != "GET" or "json" in content_type
+    if expects_json and attempt.status != HTTPStatus.NO_CONTENT:
         try:
             msgspec.json.decode(attempt.body, type=msgspec.Raw)
         except msgspec.DecodeError:

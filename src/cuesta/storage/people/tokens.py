@@ -112,9 +112,7 @@ def _refuse_repetition(existing: TokenRecord, token: NewToken) -> NoReturn:
     get_request = attrgetter("name", "role", "expires_at", "device_name")
     if get_request(existing) != get_request(token):
         raise IdempotencyKeyReusedError("the Idempotency-Key was used for a different request")
-    message = (
-        f"this request has created token {existing.id}, whose secret a new signing key cannot return again"
-    )
+    message = f"this request has created token {existing.id}, whose secret cannot be returned again"
     raise ConflictError(message, "already_applied", token_id=existing.id)
 
 
