@@ -47,3 +47,13 @@ async def test_a_backlog_that_a_successor_has_overtaken_is_a_gap(ranch):
         await record_overtaken_contacts(ranch.database, [contact])
     query = "SELECT started_at, ended_at FROM recording_gaps WHERE ranch_id = $1"
     assert await ranch.database.fetch(query, ranch.id) == [(earlier.seen_at, later.seen_at)]
+
+
+@pytest.mark.xfail(strict=True, reason="Only the successor's latest contact is stored.")
+async def test_an_overtaken_backlog_leaves_the_successors_time_recorded(ranch):
+    contacts = [build_contact(COW_1, ranch.now + offset_s, ranch_id=ranch.id) for offset_s in (20, 900, 10)]
+    for contact in contacts:
+        await write_contacts(ranch.database, [contact])
+    await record_overtaken_contacts(ranch.database, contacts[-1:])
+    query = "SELECT FROM recording_gaps WHERE ranch_id = $1 AND ended_at > $2"
+    assert not await ranch.database.fetch(query, ranch.id, contacts[0].seen_at)
