@@ -14,10 +14,10 @@ from cuesta.proof.signing import derive_public_key
 from cuesta.proof.verification import verify_receipts, verify_signature
 from cuesta.protocol.tags import derive_collar_key
 from cuesta.storage.collars.changes import load_ranch
-from cuesta.storage.maintenance.backup import restore_backup
 from cuesta.storage.maintenance.schema import apply_migrations, list_migration_ids
 from cuesta.storage.maintenance.upgrade import migrate
 from tests.support.api import ADMIN_TOKEN, FLEET_KEY, SIGNING_KEY, SampleRanch, open_database
+from tests.support.backups import restore_copy
 from tests.support.plans import PADDOCKS, Farmer
 
 DIRECTORY = Path(__file__).parent / "release_0_1"
@@ -28,7 +28,7 @@ PUBLIC_KEY = bytes.fromhex(derive_public_key(SIGNING_KEY))
 @pytest.fixture
 async def farmers(server):
     async with open_database(server.database_url) as database:
-        await restore_backup(database, DIRECTORY / "backup.zip", replace=True, fleet_key=FLEET_KEY)
+        await restore_copy(database, DIRECTORY / "backup.zip")
         server.clock.offsets_s.clear()
         yield {
             ranch_id: Farmer(SampleRanch(server, database, ranch_id, ADMIN_TOKEN, [], None, None))

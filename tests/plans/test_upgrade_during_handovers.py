@@ -14,10 +14,10 @@ from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.tags import derive_collar_key
 from cuesta.storage.collars.changes import load_ranch
-from cuesta.storage.maintenance.backup import restore_backup
 from cuesta.storage.maintenance.schema import NUMBERED_MIGRATION_IDS, apply_migrations
 from cuesta.storage.maintenance.upgrade import migrate
 from tests.support.api import ADMIN_TOKEN, FLEET_KEY, SIGNING_KEY, SampleRanch, open_database, serve_api
+from tests.support.backups import restore_copy
 from tests.support.live_herd import CENTERS, FENCES, LiveHerd
 from tests.support.plans import Farmer
 
@@ -27,7 +27,7 @@ KEYS = {dev_eui: derive_collar_key(FLEET_KEY, dev_eui) for dev_eui in ANSWERS["i
 
 
 async def restore_database(database):
-    await restore_backup(database, DIRECTORY / "backup.zip", replace=True, fleet_key=FLEET_KEY)
+    await restore_copy(database, DIRECTORY / "backup.zip")
 
 
 async def upgrade_database(database):
