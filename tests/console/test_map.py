@@ -144,8 +144,11 @@ def test_no_button_or_fence_label_covers_a_corner(ranch, page):
     follow_link(page, "Paddocks", "Wide")
     expect(page.locator(".corner-handle")).to_have_count(4)
     check_screen(page, "uncovered-corners")
-    for element in page.locator(".leaflet-control, .fence-label span").all():
-        box = element.bounding_box()
+    # One call reads all boxes, because a poll can replace a label between two calls.
+    elements = page.locator(".leaflet-control, .fence-label span")
+    boxes = elements.evaluate_all("elements => elements.map((each) => each.getBoundingClientRect().toJSON())")
+    assert boxes
+    for box in boxes:
         for x, y in list_centres(page, ".corner-handle, .midpoint-handle"):
             assert not (0 <= x - box["x"] <= box["width"] and 0 <= y - box["y"] <= box["height"])
 
