@@ -1,3 +1,4 @@
+import asyncio
 from unittest.mock import Mock
 
 from cuesta.reconciler.settings import DeliverySettings
@@ -5,6 +6,7 @@ from cuesta.server.membership.ownership import Ownership
 from cuesta.server.ranches.contact_writes import ContactWrites
 from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.tasks import BackgroundTasks
+from cuesta.server.webhooks import first_contacts
 from cuesta.server.webhooks.first_contacts import FirstContacts
 from tests.support.storage import COW_1, FENCE_A, FLEET_KEY, START, build_contact
 
@@ -44,3 +46,19 @@ async def test_the_owner_and_the_standby_learn_of_a_first_contact_that_an_edit_p
     for node in nodes:
         await node.poll_store()
         assert not node.activate(ranch.id).reconciler.awaits_first_contact(COW_1)
+
+
+async def test_concurrent_calls_publish_the_first_contacts_of_each_ranch_once(monkeypatch):
+    published_ranch_ids = []
+
+    async def record_publication(database, ranch_id, dev_euis, lock_timeout_s):
+        await asyncio.sleep(0)
+        published_ranch_ids.append(ranch_id)
+
+    monkeypatch.setattr(first_contacts, "publish_first_contacts", record_publication)
+    ranch_ids = ["north", "south"]
+    ranches = Mock(list_all=lambda: [Mock(ranch_id=ranch_id) for ranch_id in ranch_ids])
+    contacts = FirstContacts(Mock(), ranches, BackgroundTasks())
+    contacts.record_saved_contacts([build_contact(COW_1, START, ranch_id=ranch_id) for ranch_id in ranch_ids])
+    await asyncio.gather(contacts.publish_saved_contacts(), contacts.publish_saved_contacts())
+    assert published_ranch_ids == ranch_ids

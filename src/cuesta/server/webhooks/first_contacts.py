@@ -59,7 +59,8 @@ class FirstContacts:
     async def publish_saved_contacts(self) -> None:
         """Have the owner and the standby load the first contacts, so that both can deliver in an outage."""
         for ranch_id in list(islice(self._unpublished, _MAX_PUBLISHED_RANCH_COUNT)):
-            dev_euis = self._unpublished.pop(ranch_id)
+            if (dev_euis := self._unpublished.pop(ranch_id, None)) is None:
+                continue  # A concurrent call has taken the ranch, as when the node leaves the cluster.
             try:
                 with suppress(NotFoundError):  # A restore has removed the ranch.
                     await publish_first_contacts(self._database, ranch_id, dev_euis, BATCH_LOCK_TIMEOUT_S)
