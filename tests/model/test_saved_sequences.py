@@ -7,10 +7,15 @@ import pytest
 from tests.model.backend import start_backend
 from tests.model.runner import parse_steps
 
-PATHS = sorted((Path(__file__).parent / "sequences").glob("*.jsonl"))
+DIRECTORY = Path(__file__).parent / "sequences"
+OPEN_BUG = pytest.mark.xfail(strict=True, reason="a known issue in README.md")
+CASES = [
+    pytest.param(path, id=path.stem, marks=[OPEN_BUG] if path.parent.name == "open" else [])
+    for path in sorted(DIRECTORY.rglob("*.jsonl"))
+]
 
 
-@pytest.mark.parametrize("path", PATHS, ids=[path.stem for path in PATHS])
+@pytest.mark.parametrize("path", CASES)
 async def test_saved_sequence_follows_the_model(tmp_path, path):
     async with start_backend(tmp_path) as backend:
         result = await backend.run_steps(parse_steps(path.read_text()))
