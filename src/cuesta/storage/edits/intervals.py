@@ -239,8 +239,8 @@ async def load_intervals(
 ) -> IntervalLookup:
     """Return the lookup for `periods` and the retirements that follow them.
 
-    Of the withdrawn versions, it knows `required_versions`, those timed between `start` and `end`, and those
-    from `first_version` that are timed before `start`.
+    Of the withdrawn versions, it knows `required_versions`, those that applied immediately, those timed
+    between `start` and `end`, and those from `first_version` that are timed before `start`.
     """
     query = "SELECT dev_eui, build_retired_cohort_id(dev_eui) FROM unnest($1::text[]) AS dev_eui"
     rows = await ranch.connection.fetch(query, {each.dev_eui for each in periods if each.is_retired})
@@ -250,7 +250,7 @@ async def load_intervals(
         f"""
         SELECT cohort_id, {", ".join(CohortVersion._fields)} FROM versions
         WHERE cohort_id = ANY ($1) AND ranch_id || '' = $6 AND (
-            withdrawn_at = 'Infinity' OR version = ANY ($2)
+            withdrawn_at = 'Infinity' OR version = ANY ($2) OR activate_at::float8 IS NULL
             OR (activate_at::float8 <= $4 AND (activate_at::float8 >= $3 OR version >= $5::float8))
         )
         """,
