@@ -6,6 +6,7 @@ from contextlib import AsyncExitStack, asynccontextmanager
 
 import pytest
 import pytest_asyncio
+from pyreqwest.client import ClientBuilder
 
 from cuesta.client.api import CuestaClient
 from cuesta.cluster.tasks import wait_until
@@ -152,10 +153,17 @@ async def test_a_write_that_stalled_in_an_api_worker_is_not_saved(harness, colla
 
 
 def start_write(harness, url, body, clock_error_s=None):
-    request = harness.http.post(url).bearer_auth(harness.cluster.secrets.admin_token)
-    if clock_error_s is not None:
-        request = request.header("Attempt-Time", str(time.time() + clock_error_s))
-    return asyncio.ensure_future(request.body_json(body).build().send())
+    """Send the write on a new connection, because a resumed nginx can close an idle one unread."""
+
+    async def send_write():
+        authority = harness.cluster.context.identity.authority.encode()
+        async with ClientBuilder().add_root_certificate_pem(authority).build() as http:
+            request = http.post(url).bearer_auth(harness.cluster.secrets.admin_token)
+            if clock_error_s is not None:
+                request = request.header("Attempt-Time", str(time.time() + clock_error_s))
+            return await request.body_json(body).build().send()
+
+    return asyncio.create_task(send_write())
 
 
 @asynccontextmanager
