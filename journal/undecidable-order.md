@@ -75,8 +75,16 @@ Wrong guesses:
 Two kinds have no answer that is safe for both and still exact without faults. If a replay or a reset continues the counters of an escape, the
 webhooks are those of one ordinary escape, which has one event; the animal is shown as escaped. And if a reset and a clock step together fill a gap
 in the log, the webhook is that of an ordinary delay; the event has `has_returned`, and the collar's next report raises the alarm.
-Three of the 25,000 final runs are unsafe, and are expected failures. In 403347 a crash erased the collar's only contact, so a replay after a reset had the
-counter of an ordinary return. In 307976 and 309946 a delayed return arrived after the backup and was lost in the restore, so an escape kept its later end.
 The estimate can also simply be wrong where several faults meet. Two such merges remain as expected failures of the property test.
 
 `python -m tests.reconciler.escape_search` repeats the search.
+
+## The three unsafe runs among the 25,000
+
+| Seeds | Cause | Fix | Cost |
+|---|---|---|---|
+| 403347 | A delayed uplink from before a reset had the highest counter. A crash lost its contact, and its replay then ended an escape. | An accepted uplink that skips counters while its timestamp steps back is committed before its webhook succeeds. | One batched commit for each such uplink |
+| 307976, 309946 | A delayed return arrived after the backup, and the restore lost it. Only escapes in progress were marked. | A restore makes each escape of the backup's last hour uncertain if its log lacks a frame counter. Both parts of a divided escape keep the mark. | Some exact escapes of that hour are uncertain. |
+
+Limiting the counter gap by the elapsed time was rejected for 403347: the same replay a minute later passes that check.
+`tests/storage/test_report_order.py` has both cases on PostgreSQL.

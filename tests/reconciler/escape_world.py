@@ -2,6 +2,7 @@
 
 from copy import deepcopy
 from itertools import groupby
+from math import inf
 from random import Random
 from typing import NamedTuple
 
@@ -51,11 +52,11 @@ class Store:
     def is_escaped(self):
         return any(each.ended_at is None for each in self.escapes.values())
 
-    def record_lost_returns(self):
+    def record_lost_returns(self, lost_since):
         for escape in self.escapes.values():
-            if escape.ended_at is None:
-                escape.first = structs.replace(escape.first, may_precede_lost_return=True)
-                escape.last = structs.replace(escape.last, may_precede_lost_return=True)
+            start, end = escape.first.reported_at, escape.ended_at or inf
+            reports = (each for each in self.reports.values() if start <= each.reported_at <= end)
+            escape.record_lost_period(lost_since, {each.frame_counter for each in reports})
 
     def write_contact(self, contact):
         if not self.contact or contact.seen_at > self.contact.seen_at:
@@ -108,7 +109,7 @@ class EscapeWorld:
         self._order_lost_at = 0.0
         self._start_node()
         self._send_report()
-        self._backup = deepcopy(self.store)
+        self._write_backup()
 
     def run_reports(self, report_count):
         for _ in range(report_count):
@@ -140,16 +141,19 @@ class EscapeWorld:
         if self._has_fault("takeover"):
             self._start_node()
         if self._has_fault("restore"):
-            self._backup = deepcopy(self.store)
+            self._write_backup()
         if self._has_fault("restore"):
             replaced, self.store = self.store, deepcopy(self._backup)
             self._lost_positions |= replaced.accepted_positions - self.store.accepted_positions
-            self.store.record_lost_returns()
+            self.store.record_lost_returns(self._backed_up_at)
             if self._random.random() < 0.5:  # This restore keeps the uplink order.
                 self.store.contact = replaced.contact
             else:
                 self._order_lost_at = self._ranch.now
             self._start_node()
+
+    def _write_backup(self):
+        self._backup, self._backed_up_at = deepcopy(self.store), self._ranch.now
 
     def _start_node(self):
         now = self._ranch.now

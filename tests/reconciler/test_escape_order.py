@@ -77,21 +77,7 @@ def test_a_fault_neither_merges_nor_hides_escapes_and_a_further_one_is_uncertain
             assert any(each.is_uncertain for each in escapes), seed
 
 
-ERASED_ORDER = pytest.mark.xfail(strict=True, reason="A crash has erased all evidence of a counter reset.")
-LOST_RETURN = pytest.mark.xfail(
-    strict=True, reason="A restore has lost a return that arrived after the backup."
-)
-
-
-@pytest.mark.parametrize(
-    "seeds",
-    [
-        (*range(SEED_COUNT), *RARE_SEEDS),
-        pytest.param([403347], marks=ERASED_ORDER),
-        pytest.param([307976], marks=LOST_RETURN),
-        pytest.param([309946], marks=LOST_RETURN),
-    ],
-)
+@pytest.mark.parametrize("seeds", [(*range(SEED_COUNT), *RARE_SEEDS), [403347], [307976], [309946]])
 def test_all_faults_together_hide_no_escape_and_every_error_is_uncertain(seeds):
     for seed, world in run_worlds(FAULTS, seeds):
         assert all(world.find_escape(each) for each in world.list_accepted_reports() if each.is_escaped)

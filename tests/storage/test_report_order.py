@@ -5,6 +5,7 @@ from msgspec import structs
 
 from cuesta.protocol.report import NO_RECEIPT, Report, TelemetrySection, decode_report, encode_report
 from cuesta.protocol.tags import ReceiptKind
+from cuesta.storage.collars.escapes import record_lost_returns
 from tests.storage.test_observations import CollarDriver
 from tests.support.fences import create_paddock
 from tests.support.storage import COW_1
@@ -137,3 +138,36 @@ async def test_an_entry_after_a_counter_reset_shows_by_the_second_report(collar)
     collar.frame_counter = 0
     await collar.send_reports(count=2, after_s=300)
     assert (await collar.get_status()).containment == "contained"
+
+
+@pytest.mark.parametrize(
+    ("missing_count", "backup_after_s", "is_uncertain"), [(1, 60, True), (0, 60, False), (1, 4000, False)]
+)
+async def test_a_restore_can_have_lost_a_delayed_return(collar, missing_count, backup_after_s, is_uncertain):
+    await collar.send_reports("escaped", count=2)
+    collar.frame_counter += missing_count
+    await collar.send_reports()
+    [escape] = await collar.list_incidents()
+    async with collar.ranch.database.write() as connection:
+        await record_lost_returns(connection, collar.ranch.now + backup_after_s)
+    assert await collar.list_incidents() == [escape._replace(is_uncertain=is_uncertain)]
+
+
+async def test_an_uplink_from_before_a_counter_reset_is_committed_before_its_webhook_succeeds(collar):
+    delayed_uplink = collar.build_uplink()
+    await collar.send_reports()
+    delayed_uplink = structs.replace(delayed_uplink, frame_counter=1010)
+    assert collar.reconciler.handle_event(delayed_uplink, collar.ranch.now).escape_contact
+
+
+@pytest.mark.parametrize("session_id", ["first", "rejoined"])
+async def test_a_replay_from_before_the_first_fence_divides_no_escape(collar, session_id):
+    old_uplinks = [collar.build_uplink("no_fence", version=0)]
+    collar.session_id = session_id
+    await collar.send_reports(after_s=7200)
+    await collar.send_reports("escaped")
+    collar.ranch.now += 3900
+    await collar.replay_uplinks(old_uplinks)
+    await collar.confirm_fence()
+    await collar.send_reports("escaped")
+    assert await collar.get_escape_state() == ("escaped", 1)

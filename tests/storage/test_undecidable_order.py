@@ -28,7 +28,7 @@ async def send_webhooks(driver, webhooks):
         if name == "restore":
             driver.ranch.now += 60
             async with driver.ranch.database.write() as connection:
-                await record_lost_returns(connection)
+                await record_lost_returns(connection, driver.ranch.now - 60)
             await start_restored_node(driver)
         else:
             driver.session_id = {"a": "first", "b": "other"}[name[1]]

@@ -12,6 +12,8 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from operator import attrgetter
 
+from msgspec import structs
+
 from cuesta.domain.report_order import (
     MAX_PROVEN_FRAME_GAP,
     MAX_WEBHOOK_DELAY_S,
@@ -63,6 +65,19 @@ class Escape:
         if may_be_restamped and get_frame_gap(last, report) != 1:
             return False
         return is_in_sequence(last, report) and not self.may_end_before(report)
+
+    def record_lost_period(self, lost_since: float, frame_counters: Collection[int]) -> None:
+        """Record that a restore has lost the reports that arrived after `lost_since`.
+
+        `frame_counters` are those in the log during this escape. A missing one can be a delayed return's.
+        """
+        if self.ended_at is None:
+            self.first = structs.replace(self.first, may_precede_lost_return=True)
+            self.last = structs.replace(self.last, may_precede_lost_return=True)
+        elif self.ended_at < lost_since - MAX_WEBHOOK_DELAY_S:
+            return
+        expected = range(self.first.frame_counter + 1, (self.end or self.last).frame_counter)
+        self.is_uncertain |= any(each not in frame_counters for each in expected)
 
     def is_continued_by(self, report: ContainmentReport) -> bool:
         """Return whether the escaped `report`, which follows `last` in the log, belongs to this escape."""
@@ -229,10 +244,11 @@ class ContainmentLog:
         escape.is_uncertain |= report.may_be_carried
         escape.last = report
         escape.position = escape.position or report.position
-        if (stored := self._escapes_by_digest.get(report.digest)) and stored.first == report:
-            escape.incident_id = stored.incident_id
-            escape.position = escape.position or stored.position
-            escape.is_uncertain |= stored.is_uncertain  # The cause can precede the loaded reports.
+        if stored := self._escapes_by_digest.get(report.digest):
+            escape.is_uncertain |= stored.is_uncertain  # The loaded reports need not show the cause.
+            if stored.first == report:
+                escape.incident_id = stored.incident_id
+                escape.position = escape.position or stored.position
 
 
 def _is_recent(report: ContainmentReport, now: float) -> bool:
@@ -255,15 +271,18 @@ def _is_probable_return(last: ContainmentReport, inside: ContainmentReport, afte
 
 def _may_separate(last: ContainmentReport, inside: ContainmentReport, after: ContainmentReport) -> bool:
     """Return False if `inside` is taken for a replay, because the escape's own counters continue."""
+    if last.session == after.session != inside.session:
+        return False
     if not inside.is_inside:  # A collar enforces a new fence only once its animal has entered that.
+        is_continued = is_near_successor(last, after) and not (is_ambiguous(last) or is_ambiguous(after))
+        if is_continued and not (inside.version or fits_between(last, inside, after)):
+            return False  # It precedes the collar's first fence, and shows no storage loss.
         has_same_fence = (
             last.fence_fingerprint is not None and last.fence_fingerprint == inside.fence_fingerprint
         )
         if has_same_fence and inside.position is None:
             return False  # A collar without a fix reports the same, and a reissue leaves its fence enforced.
         return last.version < (inside.version or after.version) <= after.version
-    if last.session == after.session != inside.session:
-        return False
     if fits_between(last, inside, after):
         return True
     repeats_counter = (inside.session, inside.frame_counter) == (last.session, last.frame_counter)

@@ -312,7 +312,7 @@ class RanchReconciler:
         if report is None:
             return
         self.unverified_versions.record_report(collar, report)
-        observe_latest_report(collar, uplink, report, now)  # The position decides on a handover.
+        observe_latest_report(collar, uplink, report, now, frame_gap)  # The position decides on a handover.
         has_groups = collar.capabilities.groups
         setup = self.groups.apply_report(collar, uplink.queue_address, now) if has_groups else None
         delivery = self._dispatcher.update_delivery(collar, previous_timestamp)

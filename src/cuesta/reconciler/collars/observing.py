@@ -30,10 +30,15 @@ _MAX_POSSIBLE_RETURN_COUNT = 8
 _MIN_REPORT_INTERVAL_S = 25.0
 
 
-def observe_latest_report(collar: CollarState, uplink: Uplink, report: Report, now: float) -> None:
-    """Apply the report of an uplink that `collar.order` has just accepted."""
+def observe_latest_report(
+    collar: CollarState, uplink: Uplink, report: Report, now: float, frame_gap: int
+) -> None:
+    """Apply the report of an uplink that `collar.order` has just accepted, with the result `frame_gap`."""
     observation, order, active = collar.observation, collar.order, report.active
     timestamp = uplink.received_at
+    # The collar can have reset its counter since this uplink. If a crash lost that evidence, a replay of the
+    # uplink would have the highest counter again, and could end an escape.
+    may_precede_reset = frame_gap > 1 and order.precedes_latest(timestamp + MAX_WEBHOOK_LATENCY_S)
     order.reported_at = order.choose_next_time(timestamp, now)
     order.clock_offset_s = order.reported_at - timestamp
     if not observation.first_arrived_at:
@@ -70,6 +75,8 @@ def observe_latest_report(collar: CollarState, uplink: Uplink, report: Report, n
         is_late_walk = delay_s > MAX_WEBHOOK_LATENCY_S and active.containment is Containment.NOT_ENTERED
         if is_escaping or is_late_walk or observation.unsaved_reports or now >= order.next_return_at:
             _log_report(collar, uplink, active, position, arrival, order.reported_at, now)
+        if may_precede_reset and order.possible_returns:
+            observation.add_unsaved_report(order.possible_returns[-1])
 
 
 def observe_earlier_report(collar: CollarState, uplink: Uplink, report: Report, now: float) -> None:

@@ -35,12 +35,12 @@ def observe_retired_report(
     if earliest_time <= retirement.pruned_until or sent_at > retirement.retired_at:
         return []
 
-    if order.accept_uplink(uplink, retirement.retired_at) is None:
+    if (frame_gap := order.accept_uplink(uplink, retirement.retired_at)) is None:
         observe_earlier_report(collar, uplink, report, retirement.retired_at)
     else:
         if order.precedes_latest(uplink.received_at):  # The clock has stepped back by an unknown duration.
             latest_time = now
-        observe_latest_report(collar, uplink, report, sent_at)
+        observe_latest_report(collar, uplink, report, sent_at, frame_gap)
     entries = list(collar.observation.unsaved_reports)
     if latest_time > retirement.retired_at:
         entries = [structs.replace(each, is_time_estimated=True) for each in entries]

@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from cuesta.domain.escapes import ContainmentLog, Escape
+from cuesta.domain.report_order import MAX_WEBHOOK_DELAY_S
 from cuesta.domain.report_placement import get_earliest_time
 from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.records import ContainmentReport
@@ -41,6 +42,18 @@ _SELECT_HISTORY = """
         SELECT coalesce(max(reported_at), start_time) AS since FROM containment_reports
         WHERE dev_eui = c.dev_eui AND reported_at < start_time
     ) AS history
+"""
+
+_SELECT_RECENT_ESCAPES = """
+    SELECT dev_eui, escape::jsonb || jsonb_build_object('incident_id', incident_id), ARRAY(
+        SELECT report FROM containment_reports
+        WHERE dev_eui = i.dev_eui AND reported_at BETWEEN i.started_at AND i.ended_at
+    ) FROM incidents i WHERE ended_at >= $1 AND escape IS NOT NULL
+"""
+
+_UPDATE_UNCERTAINTY = """
+    UPDATE incidents i SET (escape, is_uncertain) = (r.escape, i.is_uncertain OR r.is_uncertain)
+    FROM json_populate_recordset(NULL::incidents, $1) r WHERE i.incident_id = r.incident_id
 """
 
 _UPSERT_ESCAPES = """
@@ -148,15 +161,17 @@ async def filter_escaped_collars(database: Database, dev_euis: Sequence[str]) ->
     return {row["dev_eui"] for row in await database.fetch(query, dev_euis)}
 
 
-async def record_lost_returns(connection: Connection) -> None:
-    """Record that a restore can have lost the return of each escape in progress."""
-    index = ContainmentReport.__struct_fields__.index("may_precede_lost_return")
-    for name in ("first", "last"):
-        await connection.execute(
-            """UPDATE incidents SET escape = jsonb_set(escape::jsonb, $1, 'true', create_if_missing => false)
-            WHERE ended_at = 'Infinity' AND escape IS NOT NULL""",
-            [name, str(index)],
-        )
+async def record_lost_returns(connection: Connection, lost_since: float) -> None:
+    """Mark each escape whose return can have arrived after `lost_since`, and been lost in a restore."""
+    rows = []
+    for dev_eui, escape_row, report_rows in await connection.fetch(
+        _SELECT_RECENT_ESCAPES, lost_since - MAX_WEBHOOK_DELAY_S
+    ):
+        escape = msgspec.convert(escape_row, Escape)
+        reports = msgspec.convert(report_rows, list[ContainmentReport])
+        escape.record_lost_period(lost_since, {each.frame_counter for each in reports})
+        rows.append(_describe_escape(dev_eui, escape))
+    await connection.execute(_UPDATE_UNCERTAINTY, rows)
 
 
 async def _insert_reports(

@@ -104,7 +104,7 @@ async def record_delayed_unfenced_periods(
 
 async def record_lost_period(connection: Connection, started_at: float) -> None:
     """Record that a restore has lost what happened since `started_at`. Set `version_floor` first."""
-    await record_lost_returns(connection)
+    await record_lost_returns(connection, started_at)
     await connection.execute(
         """
         WITH restore AS (INSERT INTO restores SELECT $1, version_floor FROM installation),
