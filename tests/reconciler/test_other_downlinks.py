@@ -319,11 +319,12 @@ def test_reported_frames_of_the_things_stack_leave_airtime_only_for_a_release(is
 
 
 def test_answers_to_uplinks_without_webhooks_are_charged_before_the_next_webhook_and_only_once(driver):
+    driver.send_uplink()
     driver.read_counters(0)
     dev_eui, counters = driver.collar.dev_eui, DownlinkCounters(1, 0)
     driver.now += 300
     assert not driver.downlinks.overdue.pop_due_devices(driver.now)
-    log = FrameLog(0, [], [driver.build_logged_frame("near", 51, uplink_counter=1)])
+    log = FrameLog(0, [], [driver.build_logged_frame("near", 51, uplink_counter=2)])
     driver.now += 40
     timestamp = driver.downlinks.overdue.pop_due_devices(driver.now)[dev_eui]
     assert driver.downlinks.has_unheard_frames(dev_eui, counters)
