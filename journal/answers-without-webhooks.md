@@ -21,3 +21,20 @@ the webhooks that an overload sheds. Until their next webhook, their answers cou
 **Cost.** One counter read for each lost uplink of a slow device, and up to ten after its transfer. A takeover reads the logs of about 7% of the collars, and of the overdue ones.
 
 **Tests.** The last four of `tests/reconciler/test_other_downlinks.py`, the last of `tests/reproductions/test_assumed_airtime.py`, and `python -m tests.duty_cycle`.
+
+## Seed 16
+
+**Found by** `python -m tests.duty_cycle --seed 16`: 36.8 s of 36 s. A rerun with a trace of every frame and charge gave the same figure. At the edit, 14.5 s were
+sent and 3.0 s charged. **Wrong guess:** the killed nodes. Neither owned that ranch.
+
+| Cause | Fix |
+|---|---|
+| A device with one heard uplink was expected after 300 s, so it never became overdue. | An unknown interval counts as 30 s, also after a join, and for an inherited collar whose last uplink was answered. |
+| A gap was read 9 s after the uplink that showed it, and two more fragments were paid meanwhile. | It is read within a second. |
+| A join left the counter at 0, which looked like no frame. | The read compares the session too. |
+| The answers to a session's last, lost uplinks were never charged once the device had rejoined. | A new session causes a log read from the last accounted time. |
+
+`python -m tests.downlinks --lost-webhooks` runs one ranch of that workload in virtual time. Before the fix, 8 of 2,000 seeds exceeded the allowance, and another 163
+ended with less stored than sent.
+
+**Cost**, for devices at SF10 or slower: up to nine counter reads after a join or an owner's first uplink, and a counter read and a log read for a gap or a join.

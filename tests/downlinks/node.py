@@ -61,12 +61,13 @@ class Node:
         self.leases = AirtimeLeases(database, ranches, tasks, clock)
         first_contacts = SimpleNamespace(save_contact=self._save_first_contact)
         self.writers = QueueWriters(server, self.leases, first_contacts, clock, tasks, _METRICS)
+        self.counter_reads = CounterReads(world.settings, ranches, server, tasks, clock)
         self._ingestion = Ingestion(
             ranches,
             SimpleNamespace(start_commits=self._commit_receipts),
             self.writers,
             GroupRunner(database, ranches, self.writers, server.multicast, clock, tasks),
-            CounterReads(world.settings, ranches, server, tasks, clock),
+            self.counter_reads,
             SimpleNamespace(detect_pause=lambda _: None, is_overloaded=False),
             clock,
         )

@@ -1,9 +1,15 @@
 """The database's part in delivery, in memory: the collars' records, and the leases of airtime."""
 
+import time
 from collections import defaultdict
+from contextlib import contextmanager
 from contextvars import ContextVar
+from unittest.mock import patch
+
+from msgspec import structs
 
 from cuesta.domain.airtime import grant_lease
+from cuesta.protocol.fence import Assignment
 from cuesta.protocol.group_records import RanchGroups
 from cuesta.storage.collars.changes import RanchChanges
 from cuesta.storage.errors import StoreUnavailableError
@@ -20,6 +26,23 @@ class Store:
         self.charges = defaultdict(dict)  # The keys are the gateway with the sub-band, and then the process.
         self.reserve_fractions = {}
         self._network = network
+
+    @contextmanager
+    def replace_storage(self):
+        with (
+            patch("cuesta.server.ranches.registry.load_ranch", self.load_ranch),
+            patch("cuesta.server.gateways.leases.exchange_airtime", self.exchange_airtime),
+            patch("cuesta.server.gateways.leases.renew_reserve", self.renew_reserve),
+            patch("cuesta.server.gateways.leases.release_reserve", self.release_reserve),
+        ):
+            yield
+
+    def assign_fence(self, fence):
+        self.revision += 1
+        assignments = (Assignment(self.revision, fence, assigned_at=time.time()),)
+        self.records = {
+            key: structs.replace(each, assignments=assignments) for key, each in self.records.items()
+        }
 
     async def load_ranch(self, database, ranch_id, fleet_key, since_revision):
         changes = await self._call(
@@ -43,6 +66,9 @@ class Store:
             return self.reserve_fractions.setdefault(process_id, min(max_fraction, free_fraction / 2))
 
         return await self._call(grant_reserve)
+
+    async def release_reserve(self, database, process_id):
+        await self._call(lambda: self.reserve_fractions.pop(process_id))
 
     def _grant_lease(self, process_id, report):
         rows = self.charges[report.gateway_id, report.sub_band_hz]

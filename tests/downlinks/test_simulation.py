@@ -5,11 +5,19 @@ import pytest
 from cuesta.integrations.tts.api import TtsApi
 from cuesta.reconciler.downlinks.machine import TRANSITIONS, DownlinkState, Effect, Signal
 from cuesta.reconciler.downlinks.tracker import DownlinkTracker
+from tests.downlinks.lost_webhooks import LostWebhookWorld
 from tests.downlinks.world import World
 
 
 def test_no_fragment_is_superseded_or_uncharged_and_no_other_item_is_lost():
     assert {seed: violations for seed in range(100) if (violations := World(seed).run().violations)} == {}
+
+
+def test_the_servers_frames_are_charged_although_webhooks_are_lost_and_owners_crash():
+    seeds = [*range(50), 447, 465, 941, 1036, 1362, 1500, 1561, 1859]  # The last ones exceeded the allowance.
+    assert {
+        seed: violations for seed in seeds if (violations := LostWebhookWorld(seed).run().violations)
+    } == {}
 
 
 @pytest.mark.parametrize("seed", range(6))

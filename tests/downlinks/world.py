@@ -7,8 +7,6 @@ from contextlib import ExitStack
 from random import Random
 from unittest.mock import patch
 
-from msgspec import structs
-
 from cuesta.domain.report_order import MAX_WEBHOOK_LATENCY_S
 from cuesta.lorawan.airtime import compute_downlink_airtime_s
 from cuesta.lorawan.events import Reception, Uplink
@@ -16,7 +14,6 @@ from cuesta.lorawan.multicast import MulticastFrame
 from cuesta.lorawan.regions import EU868
 from cuesta.lorawan.server_records import FrameLog
 from cuesta.protocol.collar import Collar
-from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import PORT, decode_fragment
 from cuesta.protocol.records import CollarRecord
 from cuesta.reconciler.airtime.charges import Charges
@@ -83,15 +80,12 @@ class World:
 
     def run(self):
         replacements = {
-            "cuesta.server.ranches.registry.load_ranch": self.store.load_ranch,
-            "cuesta.server.gateways.leases.exchange_airtime": self.store.exchange_airtime,
-            "cuesta.server.gateways.leases.renew_reserve": self.store.renew_reserve,
             "cuesta.integrations.tts.api.Http1Client": lambda *_: self.server,
             "cuesta.integrations.chirpstack.queue_api.GrpcClient": lambda *_: self.server,
             "cuesta.integrations.chirpstack.queue_api.ChirpStackQueueApi.fetch_frame_log": _fetch_empty_log,
             "cuesta.reconciler.airtime.gateways.AirtimeAccount": self._create_account,
         }
-        with ExitStack() as patches:
+        with self.store.replace_storage(), ExitStack() as patches:
             for target, replacement in replacements.items():
                 patches.enter_context(patch(target, replacement))
             run_in_virtual_time(self._run_phases())
@@ -237,12 +231,7 @@ class World:
             await asyncio.sleep(30 if self.network.is_healthy else 7)
 
     async def _save_edit(self):
-        store = self.store
-        store.revision += 1
-        assignments = (Assignment(store.revision, self.stream.choice(_FENCES), assigned_at=time.time()),)
-        store.records = {
-            key: structs.replace(each, assignments=assignments) for key, each in store.records.items()
-        }
+        self.store.assign_fence(self.stream.choice(_FENCES))
         for node in self._nodes:
             if not self.network.draw_fault("lost notification"):
                 node.start_task(node.load_changes)

@@ -32,11 +32,22 @@ class Driver(Ranch):
     def send_uplink(self, **options):
         return self.request_payload(self.collar, after_s=300, spreading_factor=12, **options)
 
+    def start_session(self, session_id):
+        uplink = self.build_uplink(self.collar, spreading_factor=12)
+        self.downlinks.record_uplink(
+            structs.replace(uplink, session_id=session_id, frame_counter=0), self.now
+        )
+
     def read_counters(self, network, application=0, after_s=7, log=None):
         self.now += after_s
         counters = DownlinkCounters(network, application)
         if read := self.downlinks.record_counters(self.collar.dev_eui, counters, self.now):
             self.downlinks.charge_frames(read, log or FrameLog(), self.now)
+
+    def read_overdue_device(self, counters, log):
+        for dev_eui, timestamp in self.downlinks.overdue.pop_due_devices(self.now).items():
+            if self.downlinks.has_unheard_frames(dev_eui, counters):
+                self.downlinks.charge_unheard_frames(dev_eui, counters, log, timestamp, self.now)
 
     def build_logged_frame(self, gateway_id, payload_bytes, uplink_counter=-1):
         return LoggedDownlink(
@@ -336,6 +347,32 @@ def test_answers_to_uplinks_without_webhooks_are_charged_before_the_next_webhook
     assert driver.count_charged_frames() == 1
 
 
+def test_a_device_whose_interval_is_unknown_is_overdue_after_the_shortest_one(driver):
+    driver.read_counters(0, after_s=41)
+    driver.read_overdue_device(
+        DownlinkCounters(1, 0), FrameLog(0, [], [driver.build_logged_frame("near", 51, 1)])
+    )
+    assert driver.count_charged_frames() == 1
+
+
+def test_an_overdue_devices_new_session_shows_its_join_accept_which_is_charged_once(driver):
+    driver.read_counters(0, after_s=340)
+    log = FrameLog(0, [driver.build_logged_frame("near", 51)])
+    driver.read_overdue_device(DownlinkCounters(0, 0, "b"), log)
+    assert driver.count_charged_frames() == 1
+    driver.start_session("b")
+    driver.read_counters(0, log=log)
+    assert driver.count_charged_frames() == 1
+
+
+def test_the_answer_to_an_uplink_without_a_webhook_is_charged_although_the_device_has_rejoined(driver):
+    driver.read_counters(0, after_s=10)
+    log = FrameLog(0, [], [driver.build_logged_frame("other", 51, uplink_counter=1)])
+    driver.start_session("b")
+    driver.read_overdue_device(DownlinkCounters(0, 0, "b"), log)
+    assert driver.gateways["other"].get_account(driver.account.sub_band).get_used_s(driver.now) > 2
+
+
 def test_a_new_owner_reads_the_answer_to_the_last_uplink_of_a_crashed_owner_at_once():
     driver = Driver()
     driver.reconciler.owned_since = driver.now
@@ -346,10 +383,7 @@ def test_a_new_owner_reads_the_answer_to_the_last_uplink_of_a_crashed_owner_at_o
 
 def test_a_new_session_shows_a_join_accept_whose_event_is_lost(driver):
     driver.read_counters(0)
-    uplink = structs.replace(
-        driver.build_uplink(driver.collar, spreading_factor=12), session_id="b", frame_counter=0
-    )
-    driver.downlinks.record_uplink(uplink, driver.now)
+    driver.start_session("b")
     driver.read_counters(0)
     assert driver.count_charged_frames() == 1
 

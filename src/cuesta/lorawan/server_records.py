@@ -17,6 +17,7 @@ class DownlinkCounters(Struct, frozen=True, gc=False):
 
     network: int
     application: int
+    session_id: str = ""  # This is that of the session's uplinks, or empty if it is unknown.
 
     @property
     def total(self) -> int:

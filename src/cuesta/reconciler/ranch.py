@@ -104,14 +104,14 @@ class RanchReconciler:
         is_new = collar is None
         if collar is None:
             collar = self._collars[record.dev_eui] = CollarState(record, self.owned_since)
-            if self.other_downlinks:
-                self.other_downlinks.overdue.inherit_device(
-                    record.dev_eui, record.last_seen_at, self.owned_since
-                )
         # A new key changes the checksum, and ends the backoff of a key mismatch.
         if record.key != collar.record.key:
             self._dispatcher.end_delivery(record.dev_eui)
         collar.update_record(record)
+        if is_new and self.other_downlinks:
+            self.other_downlinks.overdue.inherit_device(
+                record.dev_eui, record.last_seen_at, self.owned_since, bool(collar.order.queue_address)
+            )
         if is_new and collar.order.queue_address:  # An edit may have superseded an earlier owner's item.
             self.downlinks.inherit_queue(record.dev_eui, collar.order.queue_address)
             self.downlinks.supersede_queue(record.dev_eui)

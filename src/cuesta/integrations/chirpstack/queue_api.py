@@ -92,7 +92,7 @@ class ChirpStackQueueApi:
             activation = api.GetDeviceActivationResponse.FromString(response).device_activation
         except DecodeError:
             return NetworkServerError(f"{self._url} returned an invalid activation of {request.dev_eui}")
-        return DownlinkCounters(activation.n_f_cnt_down, activation.a_f_cnt_down)
+        return DownlinkCounters(activation.n_f_cnt_down, activation.a_f_cnt_down, activation.dev_addr)
 
     def _convert_error(self, method_path: str, request: Any, error: BaseException) -> NetworkServerError:
         """Raise `error` itself unless it is one that `GrpcClient.call` specifies."""

@@ -40,8 +40,10 @@ class Device(Struct, gc=False):
     join_count: int = 0  # This counts the joins that are not charged yet.
     # These are the accounts, times and airtimes with which those joins count as unread.
     join_charges: tuple[tuple[AirtimeAccount, float, float], ...] = ()
+    charged_join_count: int = 0  # Reads of the overdue device have already charged this many of them.
     has_failed_read: bool = False  # The latest read has failed.
     has_join_event: bool = False  # One has come since the latest uplink.
+    has_unread_session: bool = False  # A join has reset counters that can have had uncharged frames.
     charged_timestamps: tuple[float, ...] = ()  # These identify the latest logged frames that are charged.
     is_first_read_late: bool = False  # It ended after the server could have answered the first uplink.
     overdue_counters: DownlinkCounters | None = None  # The log was read for these, without a new uplink.

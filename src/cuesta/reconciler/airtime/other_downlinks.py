@@ -62,13 +62,15 @@ class OtherDownlinks:
         device = self._get_device(uplink.dev_eui)
         if (uplink.session_id, uplink.frame_counter) == (device.session_id, device.frame_counter):
             return
-        was_watched = self.overdue.remove_device(uplink.dev_eui)
         previous = device.latest_uplink
         has_joined = (
             uplink.session_id != device.session_id
             if previous
-            else was_watched and uplink.frame_counter <= missed_count
+            else self.overdue.is_watched(uplink.dev_eui) and uplink.frame_counter <= missed_count
         )
+        frame_gap = uplink.frame_counter - previous.frame_counter if previous else 1
+        self.overdue.remove_device(uplink.dev_eui, has_gap=has_joined or frame_gap != 1)
+        device.has_unread_session |= has_joined
         lacks_join_event = has_joined and not device.has_join_event
         device.join_count += lacks_join_event
         device.has_join_event = False
@@ -101,13 +103,10 @@ class OtherDownlinks:
             device.unread_uplinks += (unread,)
             self.due_reads.append((received_at + READ_DELAY_S, uplink.dev_eui))
             if unread.window.data_rate.spreading_factor >= _MIN_LOGGED_SPREADING_FACTOR:
-                interval_s = (
-                    0.0
-                    if reservation
-                    else (received_at - previous.received_at) / (missed_count + 1)
-                    if previous
-                    else inf
-                )
+                # Only two uplinks of one session show the interval, and a fragment shortens it.
+                interval_s = 0.0
+                if previous and not (reservation or has_joined):
+                    interval_s = (received_at - previous.received_at) / max(frame_gap, 1)
                 self.overdue.watch_device(uplink.dev_eui, received_at, uplink.received_at, interval_s)
 
     def record_copy(self, uplink: Uplink, receptions: Sequence[Reception]) -> None:
@@ -245,7 +244,9 @@ class OtherDownlinks:
         for uplink in read.uplinks if unlogged_count > 0 else ():
             self._charge_gateways(uplink.gateways, uplink.window, now, 1)
         self._charge_unlocated_frames(device, max(unlogged_count - len(read.uplinks), 0), now)
-        unlogged_join_count = max(read.join_count - len(joins), 0)
+        unlogged_join_count = max(read.join_count - len(joins) - device.charged_join_count, 0)
+        if read.join_count:
+            device.charged_join_count = 0
         if device.latest_uplink:
             self._charge_unlocated_frames(device, unlogged_join_count, now)
         else:
@@ -256,6 +257,8 @@ class OtherDownlinks:
         device = self._get_device(dev_eui)
         return counters != device.overdue_counters and (
             device.counters is None
+            or device.has_unread_session
+            or counters.session_id not in ("", device.session_id)
             or counters.count_frames_since(device.counters, device.reported_counters) > 0
         )
 
@@ -267,10 +270,13 @@ class OtherDownlinks:
         log = log.extend_counters(0, max(device.reported_counters, default=0))
         answers = [each for each in log.answers if not _is_reported(each, device.reported_counters)]
         frames = [each for each in log.join_accepts + answers if each.timestamp > accounted_timestamp]
-        device.has_join_event |= any(each.timestamp > accounted_timestamp for each in log.join_accepts)
+        device.charged_join_count += sum(
+            each.timestamp > accounted_timestamp and each.timestamp not in device.charged_timestamps
+            for each in log.join_accepts
+        )
         self._charge_logged_frames(device, frames, now)
         if log != FrameLog():
-            device.overdue_counters = counters
+            device.overdue_counters, device.has_unread_session = counters, False
 
     def _charge_logged_frames(self, device: Device, frames: list[LoggedDownlink], now: float) -> None:
         latest = device.latest_uplink

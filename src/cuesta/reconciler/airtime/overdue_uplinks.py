@@ -18,7 +18,6 @@ from cuesta.reconciler.scheduling.expected_uplinks import (
 READ_DELAY_S = 7.0  # With an RX1 delay of 5 s, RX2 opens 6 s after the uplink.
 # A former owner can have stopped before its read for an uplink of this age at the takeover.
 MAX_UNREAD_AGE_S = 3 * READ_DELAY_S
-_MAX_IDLE_INTERVAL_S = IDLE_INTERVAL_S * (1 + INTERVAL_JITTER)
 _MAX_BATCH_SIZE = 16  # This spreads the reads after a takeover or an outage.
 
 
@@ -32,6 +31,8 @@ class _Watch(Struct, gc=False):
 class OverdueUplinks:
     def __init__(self) -> None:
         self._watches: dict[str, _Watch] = {}
+        # This has the accounted timestamp of each device whose latest uplink has shown a gap.
+        self._gap_timestamps: dict[str, float] = {}
 
     def watch_device(self, dev_eui: str, heard_at: float, timestamp: float, interval_s: float) -> None:
         """Expect an uplink `interval_s` after `heard_at`, which is `timestamp` on the server's clock."""
@@ -39,18 +40,23 @@ class OverdueUplinks:
         due_at = heard_at + interval_s * (1 + INTERVAL_JITTER) + READ_DELAY_S
         self._watches[dev_eui] = _Watch(heard_at, timestamp + READ_DELAY_S, interval_s, due_at)
 
-    def inherit_device(self, dev_eui: str, heard_at: float, owned_since: float) -> None:
-        """Watch a device that only a former owner has heard."""
+    def inherit_device(self, dev_eui: str, heard_at: float, owned_since: float, is_polling: bool) -> None:
+        """Watch a device that only a former owner has heard. With `is_polling` it can be in a transfer."""
         if heard_at > owned_since - HOUR_S:
-            is_read = heard_at < owned_since - MAX_UNREAD_AGE_S
-            due_at = heard_at + _MAX_IDLE_INTERVAL_S * is_read + READ_DELAY_S
-            self._watches[dev_eui] = _Watch(
-                heard_at, heard_at + READ_DELAY_S * is_read, IDLE_INTERVAL_S, due_at
+            self.watch_device(
+                dev_eui, heard_at, heard_at, TRANSFER_INTERVAL_S if is_polling else IDLE_INTERVAL_S
             )
+            if heard_at >= owned_since - MAX_UNREAD_AGE_S:
+                watch = self._watches[dev_eui]
+                watch.accounted_timestamp, watch.due_at = heard_at, heard_at + READ_DELAY_S
 
-    def remove_device(self, dev_eui: str) -> bool:
-        """Return whether the device was watched."""
-        return self._watches.pop(dev_eui, None) is not None
+    def is_watched(self, dev_eui: str) -> bool:
+        return dev_eui in self._watches
+
+    def remove_device(self, dev_eui: str, has_gap: bool) -> None:
+        """With `has_gap`, an uplink or a join had no webhook, so one last read is due at once."""
+        if (watch := self._watches.pop(dev_eui, None)) and has_gap:
+            self._gap_timestamps.setdefault(dev_eui, watch.accounted_timestamp)
 
     def pop_due_devices(self, now: float) -> dict[str, float]:
         """Return the accounted timestamp of each device that needs a read, by DevEUI."""
@@ -62,4 +68,5 @@ class OverdueUplinks:
                     watch.interval_s if now < watch.heard_at + IDLE_INTERVAL_S else IDLE_INTERVAL_S
                 )
                 self._watches[dev_eui] = watch
-        return {dev_eui: watch.accounted_timestamp for dev_eui, watch in due.items()}
+        gap_timestamps, self._gap_timestamps = self._gap_timestamps, {}
+        return {dev_eui: watch.accounted_timestamp for dev_eui, watch in due.items()} | gap_timestamps
