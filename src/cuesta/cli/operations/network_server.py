@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import inspect
+from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any, NamedTuple
 from urllib.parse import quote
 
 import typer
@@ -20,6 +22,7 @@ from cuesta.cli.common.server_options import (
     translate_server_errors,
 )
 from cuesta.cli.common.session import Session, api_command
+from cuesta.cli.common.signatures import set_signature
 from cuesta.cli.ranch.review import Review, YesOption
 from cuesta.client.transport import wait_for_native_callbacks
 from cuesta.integrations.application import Device, ServerAccess, read_decoder_script
@@ -57,17 +60,17 @@ _Rx2Option = Annotated[
 ]
 
 
-@app.command("setup")
-def set_up_application(
+class _Webhook(NamedTuple):
+    token: str | None
+    url: str | None = None  # With a URL, the webhook is registered before the checks.
+
+
+def _run_checks(
+    webhook: _Webhook,
     application_id: _ApplicationArgument,
     dialect: DialectOption,
     server_url: ServerUrlOption,
     server_key: ServerKeyOption,
-    cuesta_url: Annotated[str, typer.Option(help="The ingress's URL, as the server reaches it.")],
-    webhook_token: Annotated[str, _WEBHOOK_TOKEN_OPTION],
-    ranch: Annotated[
-        str | None, typer.Option(help="The ranch of all the application's collars, if there is only one.")
-    ] = None,
     rx2_spreading_factor: _Rx2Option = DeliverySettings.rx2_spreading_factor,
     rx_window: _RxWindowOption = DeliverySettings.rx_window,
     region_file: _RegionFileOption = None,
@@ -77,6 +80,41 @@ def set_up_application(
     network_enforces_duty_cycle: _EnforcementOption = None,
     as_json: JsonOption = False,
 ) -> None:
+    region_findings = _check_region_file(dialect, region_file, rx2_spreading_factor, rx_window)
+    access = parse_access(dialect, server_url, server_key, broker_url)
+    settings = DeliverySettings(
+        dialect.value,
+        region,
+        rx2_spreading_factor,
+        basics_station=basics_station,
+        network_enforces_duty_cycle=network_enforces_duty_cycle,
+    )
+    findings = asyncio.run(_check_settings(access, application_id, settings, webhook))
+    _report_findings(findings + region_findings, as_json)
+
+
+def _create_check_command(build_webhook: Callable[..., _Webhook]) -> Callable[..., None]:
+    """Convert `build_webhook(dialect, ...)` to a Typer command that also has the options of `_run_checks`."""
+    _, *shared = inspect.signature(_run_checks).parameters.values()
+    _, *own = inspect.signature(build_webhook).parameters.values()
+
+    def run_command(**arguments: Any) -> None:
+        own_arguments = {each.name: arguments.pop(each.name) for each in own}
+        _run_checks(build_webhook(arguments["dialect"], **own_arguments), **arguments)
+
+    return set_signature(run_command, build_webhook.__doc__, [*shared, *own])
+
+
+@app.command("setup")
+@_create_check_command
+def set_up_application(
+    dialect: Dialect,
+    cuesta_url: Annotated[str, typer.Option(help="The ingress's URL, as the server reaches it.")],
+    webhook_token: Annotated[str, _WEBHOOK_TOKEN_OPTION],
+    ranch: Annotated[
+        str | None, typer.Option(help="The ranch of all the application's collars, if there is only one.")
+    ] = None,
+) -> _Webhook:
     """Register the webhook, then run `check`. No other setting of the server is changed."""
     try:
         webhook_url = f"{validate_base_url(cuesta_url)}/v1/webhooks/{dialect}"
@@ -84,47 +122,16 @@ def set_up_application(
         raise CommandError(f"--cuesta-url: {error}") from None
     if ranch:
         webhook_url += f"/{quote(ranch, safe='')}"
-    region_findings = _check_region_file(dialect, region_file, rx2_spreading_factor, rx_window)
-    access = parse_access(dialect, server_url, server_key, broker_url)
-    settings = DeliverySettings(
-        dialect.value,
-        region,
-        rx2_spreading_factor,
-        basics_station=basics_station,
-        network_enforces_duty_cycle=network_enforces_duty_cycle,
-    )
-    findings = asyncio.run(_check_settings(access, application_id, settings, webhook_token, webhook_url))
-    _report_findings(findings + region_findings, as_json)
+    return _Webhook(webhook_token, webhook_url)
 
 
 @app.command("check")
+@_create_check_command
 def check_application(
-    application_id: _ApplicationArgument,
-    dialect: DialectOption,
-    server_url: ServerUrlOption,
-    server_key: ServerKeyOption,
-    webhook_token: Annotated[str | None, _WEBHOOK_TOKEN_OPTION] = None,
-    rx2_spreading_factor: _Rx2Option = DeliverySettings.rx2_spreading_factor,
-    rx_window: _RxWindowOption = DeliverySettings.rx_window,
-    region_file: _RegionFileOption = None,
-    broker_url: BrokerUrlOption = None,
-    region: _RegionOption = DeliverySettings.region,
-    basics_station: _BasicsStationOption = DeliverySettings.basics_station,
-    network_enforces_duty_cycle: _EnforcementOption = None,
-    as_json: JsonOption = False,
-) -> None:
+    _: Dialect, webhook_token: Annotated[str | None, _WEBHOOK_TOKEN_OPTION] = None
+) -> _Webhook:
     """Check the key, the webhook and the radio settings. Exit status 1 means that one should be changed."""
-    region_findings = _check_region_file(dialect, region_file, rx2_spreading_factor, rx_window)
-    access = parse_access(dialect, server_url, server_key, broker_url)
-    settings = DeliverySettings(
-        dialect.value,
-        region,
-        rx2_spreading_factor,
-        basics_station=basics_station,
-        network_enforces_duty_cycle=network_enforces_duty_cycle,
-    )
-    findings = asyncio.run(_check_settings(access, application_id, settings, webhook_token))
-    _report_findings(findings + region_findings, as_json)
+    return _Webhook(webhook_token)
 
 
 @app.command("import")
@@ -197,20 +204,15 @@ def print_decoder() -> None:
 
 
 async def _check_settings(
-    access: ServerAccess,
-    application_id: str,
-    settings: DeliverySettings,
-    webhook_token: str | None,
-    webhook_url: str | None = None,
+    access: ServerAccess, application_id: str, settings: DeliverySettings, webhook: _Webhook
 ) -> list[Finding]:
-    """If `webhook_url` is given, register it with `webhook_token` first."""
     with translate_server_errors():
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(wait_for_native_callbacks)
             application = await stack.enter_async_context(open_application(access, application_id))
-            if webhook_url and webhook_token is not None:
-                await application.register_webhook(webhook_url, webhook_token)
-            findings = await application.check_settings(settings.rx2_spreading_factor, webhook_token)
+            if webhook.url and webhook.token is not None:
+                await application.register_webhook(webhook.url, webhook.token)
+            findings = await application.check_settings(settings.rx2_spreading_factor, webhook.token)
             if settings.must_enforce_duty_cycle:
                 findings += await application.check_airtime_records()
             return findings
