@@ -28,6 +28,7 @@ from tests.support.storage import FLEET_KEY
 
 FRAME_S = 0.37
 SF7_FRAGMENT_S = 0.118
+PADDED_FRAGMENT_BYTES = 51 + 15  # This includes MAC commands.
 
 
 class Process:
@@ -238,17 +239,19 @@ async def test_gateway_statistics_free_the_airtime_that_a_restore_has_lost(
     assert await measure_and_send(process, 90, hour) == expected_count
 
 
+@pytest.mark.parametrize("is_release", [False, True])
 @pytest.mark.parametrize("archived_count", [0, 150])
-async def test_gateway_that_has_just_served_a_rollout_sends_a_release_after_a_restore(
-    database, archived_count
+async def test_gateway_that_has_just_served_a_rollout_delivers_after_a_restore(
+    database, archived_count, is_release
 ):
+    """A fence needs the log: the next test has equal statistics for gateways with and without airtime."""
     former = Process(database)
     former.account.charge_frames(-600, archived_count * SF7_FRAGMENT_S)
     await former.renew_lease(-600, is_in_use=False)
     await finish_archive_restore(database)
-    hour = build_sf7_hour(150)
-    assert await measure_and_send(Process(database, is_release=True), 90, hour, large_fragments=True) == 0
-    assert await measure_and_send(Process(database, is_release=True), 90, hour) == 8
+    hour, log = build_sf7_hour(150), None if is_release else build_sf7_log(4000, 150, PADDED_FRAGMENT_BYTES)
+    assert await measure_and_send(Process(database, is_release), 90, hour, large_fragments=True) == 0
+    assert await measure_and_send(Process(database, is_release), 90, hour, log=log) == 8
 
 
 def build_sf7_log(duration_s, downlink_count, payload_bytes=51):
@@ -304,12 +307,18 @@ async def test_a_release_counts_logged_frames_that_are_longer_than_the_statistic
     assert await measure_and_send(Process(database, is_release=True), 90, build_sf7_hour(90), log=log) == 0
 
 
-async def test_airtime_for_lost_leases_is_freed_once_they_have_expired(database):
+@pytest.mark.parametrize("is_release", [False, True])
+async def test_airtime_for_lost_leases_is_freed_once_they_have_expired(database, is_release):
     await finish_archive_restore(database)
-    process = Process(database, is_release=True)
-    assert await measure_and_send(process, 90, build_sf7_hour(190)) == 0
-    assert await measure_and_send(process, LEASE_DURATION_S, build_sf7_hour(200)) == 0
-    sent_count = await measure_and_send(process, 740, build_sf7_hour(210))
+    process = Process(database, is_release)
+
+    async def send_after_frames(now, frame_count):
+        log = None if is_release else build_sf7_log(4000, frame_count, PADDED_FRAGMENT_BYTES)
+        return await measure_and_send(process, now, build_sf7_hour(frame_count), log=log)
+
+    assert await send_after_frames(90, 190) == 0
+    assert await send_after_frames(LEASE_DURATION_S, 200) == 0
+    sent_count = await send_after_frames(740, 210)
     assert 0.8 * 36 < 210 * SF7_FRAGMENT_S + sent_count * FRAME_S < 36
 
 
