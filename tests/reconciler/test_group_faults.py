@@ -5,6 +5,7 @@ from random import Random
 import pytest
 from msgspec import structs
 
+from cuesta.protocol.bursts import ROUNDS_PER_CYCLE
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import plan_move_list
 from cuesta.protocol.group_records import RanchGroups
@@ -102,6 +103,39 @@ def test_members_delete_a_retired_key_although_the_network_refuses_new_sessions(
     herd.change_record(retired, herd_id="")
     herd.run.advance(-1)
     assert {collar.status.group_label for collar in others} == {0}
+
+
+def test_members_delete_a_retired_key_although_the_owner_keeps_changing(herd):
+    state = next(iter(herd.roster.groups.values()))
+    retired, *others = state.record.dev_euis
+    herd.change_record(herd.roster.collars[retired], herd_id="")
+    for time_s in range(SETTLED_S + 450, 0, 450):
+        herd.change_owner()
+        herd.run.advance(time_s)
+    assert {herd.roster.collars[dev_eui].status.group_label for dev_eui in others} == {0}
+
+
+def test_unicast_delivers_while_no_owner_lasts_long_enough_to_form_groups():
+    herd = Herd()
+    for time_s in range(-7000, 0, 450):
+        herd.run.advance(time_s)
+        herd.change_owner()
+    assert herd.deliver_edit().latency_s.max < 3600
+
+
+@pytest.mark.parametrize("lead_s", [5, 7])
+def test_a_change_of_owner_during_a_burst_delays_its_members_by_at_most_one_cycle(lead_s):
+    herd = Herd()
+    herd.run.advance(0)
+    assign_fence(herd)
+    schedule = next(iter(herd.roster.groups.values())).group.schedule
+    round_index = schedule.find_next_round(round(1000 * (EPOCH + 20)))
+    window = schedule.list_windows(round_index + -round_index % ROUNDS_PER_CYCLE)[0]
+    herd.run.advance(changed_s := window.start_ms / 1000 - EPOCH - lead_s)
+    assert any(each.uplink_at > EPOCH + changed_s - 5 for each in herd.collars)
+    herd.change_owner()
+    herd.run.advance(changed_s + 420)  # This is the limit of a rollout without a fault.
+    assert {each.observation.version for each in herd.collars} == {1}
 
 
 def test_delivery_continues_after_an_exception_in_the_last_window_of_a_round(herd, monkeypatch):

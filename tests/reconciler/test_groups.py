@@ -14,6 +14,7 @@ from cuesta.protocol.fence import NO_FENCE, Assignment
 from cuesta.protocol.group_records import RanchGroups
 from cuesta.reconciler.groups.burst_layout import BurstLayout
 from cuesta.reconciler.groups.demand import GroupDemand
+from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.transfers.delivery import Delivery
 from cuesta.simulator.in_process import EPOCH, CellRun
@@ -35,8 +36,8 @@ class Herd:
             f"fleet.collar_count={COLLAR_COUNT}", "collar.group_fraction=1", "warmup_s=7200", *overrides
         )
         self.edits = plan_edits(self.scenario)
-        settings = replace(DeliverySettings(**describe_network(self.scenario)), **options)
-        self.run = CellRun(self.scenario, build_layout(self.scenario)[0], self.edits, settings)
+        self.settings = replace(DeliverySettings(**describe_network(self.scenario)), **options)
+        self.run = CellRun(self.scenario, build_layout(self.scenario)[0], self.edits, self.settings)
         (self.reconciler,) = self.run.reconcilers.values()
         self.roster = self.reconciler.groups.roster
         self.collars = list(self.roster.collars.values())
@@ -51,6 +52,19 @@ class Herd:
     def reload_groups(self, last_version=0):
         records = tuple(state.record for state in self.roster.groups.values())
         self.reconciler.groups.update_groups(RanchGroups(records, last_version))
+
+    def change_owner(self):
+        records = tuple(state.record for state in self.roster.groups.values())
+        self.reconciler.downlinks.cancel_unwritten()
+        self.reconciler = RanchReconciler(self.settings)
+        self.run.reconcilers = dict.fromkeys(self.run.reconcilers, self.reconciler)
+        self.reconciler.groups.update_groups(RanchGroups(records, 0))
+        for each in self.collars:
+            self.reconciler.update_collar(
+                structs.replace(each.record, last_seen_at=each.last_seen_at, capabilities=each.capabilities)
+            )
+        self.roster = self.reconciler.groups.roster
+        self.collars = list(self.roster.collars.values())
 
     def deliver_edit(self):
         result = finish_run(self.run, self.scenario, self.edits)

@@ -223,5 +223,5 @@ class GroupCoordinator:
             return self._enrollment.build_setup(collar, None, now)
         if self._is_enabled(now) and not member and self._formation.can_join(collar):
             self._formation_at = min(self._formation_at, now + _FORMATION_DELAY_S)
-            return None  # One set-up will both end an earlier membership and start the new one.
+        # A retired key is deleted at once, because each change of owner postpones the next group.
         return self._enrollment.build_setup(collar, None, now)
