@@ -20,7 +20,7 @@ from cuesta.reconciler.airtime.charges import Charges
 from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.airtime.reservation import Reservation
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.server.gateways.measurements import measure_airtime
+from cuesta.server.gateways.measurements import MEASUREMENT_INTERVAL_S, measure_airtime
 from cuesta.storage.gateways.airtime import exchange_airtime, release_reserve, renew_reserve
 from cuesta.storage.maintenance.backup import finish_archive_restore, restore_backup, write_backup
 from cuesta.storage.maintenance.restored_airtime import backdate_airtime_loss
@@ -375,6 +375,24 @@ async def test_statistics_free_the_expired_lease_of_a_crashed_node(database):
     process = Process(database)
     assert await measure_and_send(process, 600, build_sf7_hour(0)) == 78
     assert await measure_and_send(process, 760, build_sf7_hour(78)) > 5
+
+
+async def test_the_unspent_lease_of_a_crashed_owner_is_free_after_it_has_expired(database):
+    """CL2: a successor has the gateway's whole allowance, less the frames that the server has logged."""
+    owner = Process(database)
+    sent_count = 0
+    for _ in range(4):  # The lease grows with use.
+        sent_count += owner.send_frames(0, 10)
+        await owner.renew_lease(0)
+    assert sent_count > 0
+    now = 2 * LEASE_DURATION_S
+    channel = Channel(EU868.sub_bands[0].min_frequency_hz + 100_000, DataRate(9))
+    hour = GatewayHour(1800, 500, sent_count, {channel.frequency_hz: sent_count}, {3: sent_count})
+    log = GatewayLog(now - 4000, now, [LoggedDownlink(0, "hill", channel, 45)] * sent_count)
+    successor = Process(database)
+    for offset_s in (0, MEASUREMENT_INTERVAL_S):  # A node reads the records only once the account is busy.
+        sent_count += await measure_and_send(successor, now + offset_s, hour, log=log)
+    assert sent_count == 92
 
 
 async def test_lease_covers_several_slow_fragments_while_collars_wait(database):
