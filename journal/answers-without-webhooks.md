@@ -35,6 +35,6 @@ sent and 3.0 s charged. **Wrong guess:** the killed nodes. Neither owned that ra
 | The answers to a session's last, lost uplinks were never charged once the device had rejoined. | A new session causes a log read from the last accounted time. |
 
 `python -m tests.downlinks --lost-webhooks` runs one ranch of that workload in virtual time. Before the fix, 8 of 2,000 seeds exceeded the allowance, and another 163
-ended with less stored than sent.
+ended with less stored than sent. After it, none of 6,000 did either.
 
 **Cost**, for devices at SF10 or slower: up to nine counter reads after a join or an owner's first uplink, and a counter read and a log read for a gap or a join.

@@ -3,6 +3,7 @@
 from cuesta.domain.airtime import grant_lease
 from cuesta.lorawan.events import Reception
 from cuesta.lorawan.regions import EU868
+from cuesta.lorawan.server_records import DownlinkCounters
 from cuesta.protocol.fence import NO_FENCE, Assignment
 from cuesta.reconciler.airtime.assumptions import Measurement
 from cuesta.reconciler.airtime.ledger import AirtimeAccount
@@ -30,6 +31,41 @@ def test_a_release_waits_for_answers_that_are_too_recent_for_the_statistics():
     is_sent = driver.request_payload(driver.collar, after_s=10, spreading_factor=12)
     if is_sent and answer_count * MAC_FRAME_S > driver.account.allowance_s:
         raise ViolationError(f"the release followed {answer_count * MAC_FRAME_S:.1f} s of answers")
+
+
+def test_a_fence_waits_for_answers_to_uplinks_whose_webhooks_have_just_been_lost():
+    """P7: none of the sensors is overdue yet."""
+    driver = Driver(Assignment(1, create_paddock(1)))
+    sensors = [driver.add_collar() for _ in range(13)]
+    for has_webhooks in (True, True, IS_CONTROL):
+        driver.now += 300 - 3 * len(sensors)
+        for sensor in sensors:
+            driver.downlinks.record_counters(sensor.dev_eui, DownlinkCounters(0, 0), driver.now)
+            uplink = driver.build_uplink(sensor, after_s=3, spreading_factor=12)
+            if has_webhooks:
+                driver.downlinks.record_uplink(uplink, driver.now)
+    assert not driver.downlinks.overdue.pop_due_devices(driver.now)
+    if driver.request_payload(driver.collar, after_s=0, spreading_factor=12):
+        raise ViolationError(
+            f"the fragment followed {len(sensors) * MAC_FRAME_S:.1f} s of answers to the last round"
+        )
+
+
+def test_an_idle_gateway_with_statistics_sends_a_fence_beside_many_sensors_of_another_tenant():
+    """P4: the sensors' uplinks are too recent for the statistics. In the control, the key can read them."""
+    driver = Driver(Assignment(1, create_paddock(1)))
+    for _ in range(60):
+        sensor = driver.add_collar()
+        driver.downlinks.record_uplink(
+            driver.build_uplink(sensor, after_s=3, spreading_factor=12), driver.now
+        )
+        if IS_CONTROL:
+            driver.downlinks.record_counters(sensor.dev_eui, DownlinkCounters(0, 0), driver.now + 7)
+        else:
+            driver.downlinks.record_failed_read(sensor.dev_eui, driver.now + 7)
+    driver.account.assumptions.measurements["statistics"] = Measurement(driver.now, [], [], is_complete=True)
+    if not driver.request_payload(driver.collar, after_s=0, spreading_factor=12):
+        raise ViolationError("the fence was not enqueued")
 
 
 def test_an_idle_gateway_sends_a_release_although_a_full_one_hears_the_collar_as_well():
