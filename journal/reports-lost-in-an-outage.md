@@ -26,7 +26,7 @@ The first version dated a watermark by its commit. One that had waited through t
 
 An independent tester found two more defects. A watermark followed a clock that was behind, so the correction made the recorded past a
 gap, which erased its silences. It now never falls. And an isolated owner accepts reports although its successor took over without a gap,
-so a delayed backlog that newer contacts have overtaken now records one. If that isolated node also dies, nothing shows its loss.
+so a delayed backlog that newer contacts have overtaken now records one. See [the isolated node that dies](isolated-node-lost-reports.md).
 
 ## Cost
 

@@ -79,6 +79,25 @@ async def test_a_returning_owner_knows_the_uplinks_that_its_standby_handled(harn
     assert harness.queue_requests[request_count:] == []  # A duplicate gets no fragment.
 
 
+async def test_an_isolated_owner_acknowledges_no_report_that_its_crash_would_hide(harness, collar):
+    owner, standby, _ = collar.list_nodes()
+    build_report = collar.firmware.build_report
+    assert await collar.send_uplink(owner.direct_url) == 204
+    async with cut_links(harness.cluster, owner, "database", "peers", "ingress"):
+        await harness.wait_for_metric(standby, ("cuesta_peer_up", owner.endpoint.address), 0)
+        await harness.wait_for_metric(owner, ("cuesta_peer_up", standby.endpoint.address), 0)
+        await harness.wait_for_metric(owner, ("cuesta_store_available",), 0)
+        await asyncio.sleep(SETTLING_TIME_S)  # The last successful probe of the database expires.
+        collar.firmware.build_report = lambda _position, battery_percent: build_report(None, battery_percent)
+        assert await collar.send_uplink(owner.direct_url) == 503
+    await harness.wait_until_healthy()
+
+    async def is_unfenced():
+        return (await collar.get_status()).containment == "not_entered"
+
+    await wait_until("the owner has written the report that it kept", is_unfenced)
+
+
 async def test_a_database_outage_moves_no_ranch(harness, collar):
     def count_handovers():
         return sum(

@@ -5,6 +5,7 @@ from math import inf
 
 import pytest
 
+from cuesta.protocol.report import Containment
 from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.collars.incidents import fetch_incidents
 from cuesta.storage.collars.recording_gaps import Watermark, advance_watermarks, record_overtaken_contacts
@@ -49,7 +50,6 @@ async def test_a_backlog_that_a_successor_has_overtaken_is_a_gap(ranch):
     assert await ranch.database.fetch(query, ranch.id) == [(earlier.seen_at, later.seen_at)]
 
 
-@pytest.mark.xfail(strict=True, reason="Only the successor's latest contact is stored.")
 async def test_an_overtaken_backlog_leaves_the_successors_time_recorded(ranch):
     contacts = [build_contact(COW_1, ranch.now + offset_s, ranch_id=ranch.id) for offset_s in (20, 900, 10)]
     for contact in contacts:
@@ -57,3 +57,19 @@ async def test_an_overtaken_backlog_leaves_the_successors_time_recorded(ranch):
     await record_overtaken_contacts(ranch.database, contacts[-1:])
     query = "SELECT FROM recording_gaps WHERE ranch_id = $1 AND ended_at > $2"
     assert not await ranch.database.fetch(query, ranch.id, contacts[0].seen_at)
+
+
+async def test_an_overtaken_backlog_is_one_gap_and_keeps_its_unfenced_period(ranch):
+    contacts = [
+        build_contact(COW_1, ranch.now + offset_s, ranch_id=ranch.id, containment=Containment.NOT_ENTERED)
+        for offset_s in (10, 310, 610)
+    ]
+    await write_contacts(ranch.database, [build_contact(COW_1, ranch.now + 900, ranch_id=ranch.id)])
+    for index in range(len(contacts)):
+        await record_overtaken_contacts(ranch.database, contacts[index : index + 2])
+    async with ranch.database.read() as connection:
+        incidents = await fetch_incidents(connection, ranch.id, [COW_1], 0, inf, ranch.now + 900, 99)
+    assert [
+        (each.kind, each.started_at - ranch.now, each.ended_at - ranch.now, each.is_uncertain)
+        for each in incidents
+    ] == [("unfenced", 10, 900, True), ("unrecorded", 10, 620, False)]

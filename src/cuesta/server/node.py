@@ -338,6 +338,9 @@ class Node:
         self._loop_monitor.record_tick()
         self._admission.adjust_pace(self._loop_monitor.is_overloaded)
         self.peers.check_connections()
+        self.ranches.may_be_isolated = self.dependencies.is_unreachable(DATABASE) and not all(
+            each.status for each in self.peers.connections.values()
+        )
         if self._hints.is_pending or self._hints.ranch_ids:
             hints = Hints(self._hints.is_pending, self._hints.ranch_ids)
             self._hints.is_pending = {}

@@ -23,6 +23,9 @@ class UnsavedContacts:
     def routine_count(self) -> int:
         return len(self._routine)
 
+    def is_urgent(self, dev_eui: str) -> bool:
+        return dev_eui in self._urgent
+
     def add_contact(self, collar: CollarState, condition: Condition | None, previous_seen_at: float) -> None:
         """Call after `collar` has applied a new uplink. `condition` is that of its delivery."""
         observation = collar.observation

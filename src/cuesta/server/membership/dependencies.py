@@ -26,6 +26,7 @@ Probe = Callable[[], Awaitable[bool]]
 
 @dataclass(slots=True)
 class _Dependency:
+    probed_since: float
     succeeded_at: float = -inf
     failed_at: float = -inf
     working_since: float = inf
@@ -46,7 +47,7 @@ class Dependencies:
 
     def start_probe(self, name: str, probe: Probe) -> None:
         if name not in self._dependencies:
-            dependency = self._dependencies[name] = _Dependency()
+            dependency = self._dependencies[name] = _Dependency(time.monotonic())
             self._tasks.start_periodic(partial(_probe_dependency, dependency, probe), PROBE_INTERVAL_S)
 
     def list_reachable(self) -> list[str]:
@@ -56,6 +57,13 @@ class Dependencies:
             for name, each in self._dependencies.items()
             if each.succeeded_at > max(since, each.failed_at)
         ]
+
+    def is_unreachable(self, name: str) -> bool:
+        """Return whether `name` is probed, and has failed or not answered for `_SUCCESS_LIFETIME_S`."""
+        if (dependency := self._dependencies.get(name)) is None:
+            return False
+        expires_at = max(dependency.probed_since, dependency.succeeded_at) + _SUCCESS_LIFETIME_S
+        return dependency.is_failing or time.monotonic() > expires_at
 
     def record_peer_status(self, status: NodeStatus) -> None:
         self._peer_statuses[status.address] = time.monotonic() + SILENCE_TIMEOUT_S, status

@@ -26,6 +26,10 @@ class ContactBacklog:
             contacts.append(contact)
             self.contact_count += 1
 
+    def list_successors(self, contacts: list[Contact]) -> list[Contact]:
+        """Return the next contact of each collar in `contacts` that has one."""
+        return [self._contacts[each.dev_eui][0] for each in contacts if each.dev_eui in self._contacts]
+
     def take_contact(self, dev_eui: str) -> Contact | None:
         if (contacts := self._contacts.get(dev_eui)) is None:
             return None

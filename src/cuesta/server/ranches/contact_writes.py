@@ -115,7 +115,8 @@ class ContactWrites:
     async def _commit_batch(self, batch: list[Contact]) -> None:
         await write_contacts(self._database, batch, BATCH_LOCK_TIMEOUT_S)
         if time.monotonic() - self._written_at > MAX_WATERMARK_AGE_S:
-            await record_overtaken_contacts(self._database, batch)
+            successors = self._ranches.contact_backlog.list_successors(batch)
+            await record_overtaken_contacts(self._database, [*batch, *successors])
         contacts = self._ranches.unwritten_contacts
         written = [contacts.pop(each.dev_eui) for each in batch if contacts.get(each.dev_eui) is each]
         self._ranches.record_contact_writes(written)

@@ -122,6 +122,8 @@ class Ranches:
         clock: Clock | None = None,
     ) -> None:
         self.is_store_available = True
+        # If this is true, a silent peer can be advancing the watermarks while this node cannot write.
+        self.may_be_isolated = False
         self.complete_load_count = 0
         self.owned_counts = (0, 0)  # These are the ranch count and the collar count at the latest poll.
         # This has each collar's oldest contact that was drained from a reconciler, by DevEUI.
@@ -156,6 +158,10 @@ class Ranches:
             Watermark(ranch.ranch_id, ranch.term_id, self._clock.get_time(ranch.ranch_id))
             for ranch in self.list_owned()
         ]
+
+    def has_unwritten_status(self, ranch: LoadedRanch, dev_eui: str) -> bool:
+        """Return whether the collar has an urgent contact, or one whose write has been attempted."""
+        return dev_eui in self.unwritten_contacts or ranch.reconciler.contacts.is_urgent(dev_eui)
 
     def activate(self, ranch_id: str) -> LoadedRanch:
         """Return the ranch for handling uplinks. If it is stale, call `catch_up` first."""

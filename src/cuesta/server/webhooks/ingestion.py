@@ -2,15 +2,18 @@
 
 An event succeeds only if every receipt in it is durable. Its outcome also waits for its queue update, unless
 the network server is slow. The queue update never waits for a receipt.
+
+No recording gap would show the contacts that an isolated node loses in a crash. Such a node still applies and
+answers an uplink that changes a status, but its webhook fails.
 """
 
 import asyncio
 import time
 from collections.abc import Awaitable
+from typing import Any
 
 from cuesta.domain.clock import Clock
-from cuesta.lorawan.events import NetworkEvent
-from cuesta.reconciler.ranch import Commands
+from cuesta.lorawan.events import NetworkEvent, Uplink
 from cuesta.server import overload
 from cuesta.server.gateways.counter_reads import CounterReads
 from cuesta.server.ranches.groups import GroupRunner
@@ -80,12 +83,20 @@ class Ingestion:
         commands = ranch.reconciler.handle_event(event, self._clock.get_time(ranch.ranch_id), is_overloaded)
         if other_downlinks := ranch.reconciler.other_downlinks:
             self.counter_reads.start_reads(ranch.ranch_id, other_downlinks)
-        if commands or ranch.reconciler.downlinks.wakeups or ranch.needs_group_timer:
-            return self._execute_commands(ranch, commands, started_at)
+        commits = self._receipts.start_commits(ranch, commands) if commands else []
+        if self._ranches.may_be_isolated and not commits and self._may_lose_report(ranch, event):
+            commits.append(asyncio.Future())
+            commits[0].set_result(None)
+        if commands or commits or ranch.reconciler.downlinks.wakeups or ranch.needs_group_timer:
+            return self._await_writes(ranch, commits, started_at)
         return "handled"
 
-    def _execute_commands(self, ranch: LoadedRanch, commands: Commands | None, started_at: float) -> Handling:
-        commits = self._receipts.start_commits(ranch, commands) if commands else []
+    def _may_lose_report(self, ranch: LoadedRanch, event: NetworkEvent) -> bool:
+        return isinstance(event, Uplink) and self._ranches.has_unwritten_status(ranch, event.dev_eui)
+
+    def _await_writes(
+        self, ranch: LoadedRanch, commits: list[asyncio.Future[Any]], started_at: float
+    ) -> Handling:
         writes = self._group_runner.start_writes_and_timer(ranch)
         pending = PendingOutcome(ranch, commits, writes is not None, started_at)
         self.deadlines.add_outcome(pending)

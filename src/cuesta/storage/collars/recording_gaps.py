@@ -9,16 +9,30 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from cuesta.protocol.records import Contact
+from cuesta.protocol.report import Containment
 from cuesta.storage.connection.database import Database
 
 MAX_WATERMARK_AGE_S = 5  # A takeover needs less time while the database is available.
+_MIN_REPORT_INTERVAL_S = 10
 _NOW = "date_part('epoch', clock_timestamp())"
 
 # An overdue watermark is a gap in progress, which disappears if the same term catches up.
-SELECT_GAPS = f"""
-    SELECT ranch_id, min(started_at) AS started_at, ended_at FROM recording_gaps GROUP BY ranch_id, ended_at
+_SELECT_PARTS = f"""
+    SELECT ranch_id, started_at, ended_at FROM recording_gaps
     UNION ALL SELECT ranch_id, complete_until, 'Infinity' FROM recording_watermarks
     WHERE taken_at < {_NOW} - {MAX_WATERMARK_AGE_S}
+"""
+# Parts that overlap form one gap.
+SELECT_GAPS = f"""
+    SELECT ranch_id, min(started_at) AS started_at, max(ended_at) AS ended_at FROM (
+        SELECT *, count(*) FILTER (WHERE started_at > covered_until)
+            OVER (PARTITION BY ranch_id ORDER BY started_at) AS gap_index
+        FROM (
+            SELECT *, max(ended_at) OVER (
+                PARTITION BY ranch_id ORDER BY started_at ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING
+            ) AS covered_until FROM ({_SELECT_PARTS}) AS parts
+        ) AS ordered
+    ) AS numbered GROUP BY ranch_id, gap_index
 """
 _ADVANCE_WATERMARKS = f"""
     WITH batch AS (
@@ -42,10 +56,31 @@ _ADVANCE_WATERMARKS = f"""
     SET term_id = excluded.term_id, taken_at = excluded.taken_at,
         complete_until = greatest(recording_watermarks.complete_until, excluded.complete_until)
 """
-_RECORD_OVERTAKEN_CONTACTS = """
-    INSERT INTO recording_gaps SELECT batch.ranch_id, min(batch.seen_at), max(stored.seen_at)
-    FROM unnest($1::text[], $2::text[], $3::float8[]) AS batch (ranch_id, dev_eui, seen_at)
-    JOIN contacts stored USING (dev_eui) WHERE stored.seen_at > batch.seen_at GROUP BY 1 ORDER BY 1
+# The gap ends with the overtaken contacts, because the successor's watermarks cover the time after them.
+# An animal that one of them shows as unfenced can have been so until the collar's next known contact.
+_RECORD_OVERTAKEN_CONTACTS = f"""
+    WITH overtaken AS (
+        SELECT batch.*, CASE
+            WHEN stored.previous_seen_at > batch.seen_at THEN stored.previous_seen_at ELSE stored.seen_at
+        END AS next_seen_at
+        FROM unnest($1::text[], $2::text[], $3::float8[], $4::int2[], $5::int4[])
+            AS batch (ranch_id, dev_eui, seen_at, containment, version)
+        JOIN contacts stored USING (dev_eui) WHERE stored.seen_at > batch.seen_at
+    ), unfenced AS (
+        INSERT INTO incidents (dev_eui, kind, started_at, ended_at, version, is_uncertain)
+        SELECT DISTINCT ON (dev_eui) dev_eui, 'unfenced', seen_at, least(next_seen_at, next_started_at),
+            version, true
+        FROM overtaken o, LATERAL (
+            SELECT min(started_at) AS next_started_at FROM incidents
+            WHERE dev_eui = o.dev_eui AND kind = 'unfenced' AND ended_at >= seen_at
+        ) AS next
+        WHERE containment IN ({Containment.NO_FENCE}, {Containment.NOT_ENTERED})
+            AND (next_started_at <= seen_at) IS NOT TRUE
+        ORDER BY dev_eui, seen_at
+    )
+    INSERT INTO recording_gaps
+    SELECT ranch_id, min(seen_at), max(least(next_seen_at, seen_at + {_MIN_REPORT_INTERVAL_S}))
+    FROM overtaken GROUP BY 1 ORDER BY 1
     ON CONFLICT (ranch_id, started_at) DO UPDATE
     SET ended_at = greatest(recording_gaps.ended_at, excluded.ended_at)
 """
@@ -59,7 +94,10 @@ class Watermark(NamedTuple):
 
 async def record_overtaken_contacts(database: Database, contacts: Sequence[Contact]) -> None:
     """Call after writing a backlog. An isolated owner has one although its successor left no gap."""
-    rows = [(each.ranch_id, each.dev_eui, each.seen_at) for each in contacts]
+    rows = [
+        (each.ranch_id, each.dev_eui, each.seen_at, each.containment, each.reported_version)
+        for each in contacts
+    ]
     async with database.write() as connection:
         await connection.execute(_RECORD_OVERTAKEN_CONTACTS, *zip(*rows, strict=True))
 
