@@ -23,9 +23,7 @@ rejected too: it drops a real escape after a backlog. As in delivery, two webhoo
 
 Each batch with a retired collar reads its fences. One case is undecidable: with a clock that is slow by less than an
 hour, a delayed webhook of a collar that is being carried away equals that of an earlier escape in a growing backlog. It
-raises an event, and the escape has `is_uncertain`. Conversely, a backlog whose delay stays constant to within 5 s has the
-webhooks of a slow clock, so an escape that it holds across the retirement is ignored. The farmer handled the animal after
-that escape, and its new collar reports whether it is out. Counting it would raise a false alert at every replacement.
+raises an event, and the escape has `is_uncertain`. Equal ages alone also [hid an escape](escape-in-a-constant-backlog.md).
 
 Reading the fix found two decidable cases. After a backlog of over an hour, an escape was ignored even if its delay differed;
 it now counts, as uncertain. A timestamp before that of the last contact shows a step of the clock, and now makes the escape

@@ -9,7 +9,7 @@ from cuesta.storage.plans.submissions import Submission
 from cuesta.storage.ranches.transactions import lock_ranch
 from tests.storage.test_observations import OUTSIDE
 from tests.storage.test_registration import CONSENT
-from tests.storage.test_retired_reports import list_escapes, start_collar
+from tests.storage.test_retired_reports import list_escapes, start_collar, start_collar_in_backlog
 from tests.support.fences import CENTER, create_paddock
 from tests.support.storage import COW_1, RanchDriver
 
@@ -124,13 +124,27 @@ async def test_only_the_due_fence_shows_that_a_reused_collar_was_carried(ranch, 
     assert len(await list_escapes(collar)) == expected_count
 
 
-@pytest.mark.xfail(strict=True, reason="Without a fence, no position shows that the collar was carried.")
-async def test_a_reused_collar_raises_no_escape_in_a_herd_without_a_fence(ranch):
+async def test_a_reused_collar_in_a_herd_without_a_fence_keeps_its_alarm_as_uncertain(ranch):
+    """Two histories have this webhook, and only the second is an escape.
+
+    The collar was carried out of its former fence. Or it was fitted inside, and the new animal broke out.
+    """
     collar = await start_collar(ranch)
     await ranch.run(retire_collar, COW_1)
     await ranch.register(spares=[COW_1])
     await collar.send_reports("escaped")
-    assert await list_escapes(collar) == []
+    [escape] = await list_escapes(collar)
+    assert (await collar.get_escape_state(), escape.is_uncertain) == (("escaped", 1), True)
+
+
+async def test_an_escape_in_a_constant_backlog_goes_to_the_former_animal(ranch):
+    collar = await start_collar_in_backlog(ranch, 600)
+    await ranch.run(retire_collar, COW_1)
+    await ranch.save("cows", create_paddock(5))
+    await ranch.register(cows=[COW_1])
+    [uplink] = await collar.send_reports("escaped", position=CENTER)
+    [escape] = await list_escapes(collar)
+    assert (escape.started_at, escape.is_uncertain) == (uplink.received_at, True)
 
 
 async def test_a_report_without_a_fix_does_not_restore_an_erased_position(ranch):

@@ -6,7 +6,7 @@ from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.webhooks.late_reports import LateReports
 from cuesta.storage.collars.registration import retire_collar
 from tests.storage.test_observations import CollarDriver
-from tests.support.fences import CENTER
+from tests.support.fences import CENTER, create_paddock
 from tests.support.storage import COW_1, FLEET_KEY
 
 CLOCK_ERRORS_S = [0, -600, -7200, 600]
@@ -111,11 +111,32 @@ async def test_an_escape_after_a_step_of_the_clock_is_uncertain(ranch):
     assert escape.is_uncertain
 
 
-@pytest.mark.xfail(
-    strict=True, reason="The webhooks equal those of a slow clock while the collar is carried."
-)
-async def test_an_escape_in_a_constant_backlog_counts(ranch):
+async def start_collar_in_backlog(ranch, backlog_s):
+    """A clock that becomes `backlog_s` slow after the fence's delivery gives the same webhooks."""
+    collar = await start_collar(ranch)
+    ranch.now += backlog_s
+    collar.clock_error_s = -backlog_s
+    collar.frame_counter += 1
+    await collar.send_reports(count=2)
+    return collar
+
+
+@pytest.mark.parametrize(("backlog_s", "has_owner"), [(600, False), (600, True), (7200, False)])
+async def test_an_escape_in_a_constant_backlog_counts(ranch, backlog_s, has_owner):
+    collar = await start_collar_in_backlog(ranch, backlog_s)
+    await retire_cow(ranch)
+    uplink = collar.build_uplink("escaped")
+    await (collar.deliver_uplink(uplink) if has_owner else deliver_late_uplinks(ranch, uplink, delay_s=0))
+    [escape] = await list_escapes(collar)
+    assert escape.is_uncertain
+    assert uplink.received_at <= escape.started_at < ranch.now - 30
+
+
+async def test_a_slow_clock_stays_proven_after_the_delivery_that_showed_it(ranch):
     collar = await start_collar(ranch, clock_error_s=-600)
+    collar.version = (await ranch.save([COW_1], create_paddock(2))).version
+    await collar.load_record()
+    await collar.send_reports(count=5, after_s=300)
     await retire_cow(ranch)
     await deliver_late_uplinks(ranch, collar.build_uplink("escaped"), delay_s=0)
-    assert len(await list_escapes(collar)) == 1
+    assert await list_escapes(collar) == []

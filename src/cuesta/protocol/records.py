@@ -135,6 +135,7 @@ class ContainmentReport(Struct, frozen=True, gc=False, array_like=True):
     fence_fingerprint: int | None = None  # This is None if the fence of `version` was unknown.
     returns_known_since: float = 0.0  # The backend can have accepted and forgotten earlier inside reports.
     may_be_carried: bool = False  # A reused collar can have left this fence without its present animal.
+    has_slow_clock: bool = False  # The server's clock is proven to be slow, probably by the timestamp's age.
 
     @property
     def is_escaped(self) -> bool:

@@ -55,6 +55,7 @@ def observe_latest_report(
     ):
         earliest_time = now
     observation.delay_s = delay_s
+    detect_slow_clock(collar, report, timestamp, now)
 
     position = _resolve_position(collar, report)
     is_plausible = position is None or _is_plausible(collar, position, active)
@@ -77,6 +78,25 @@ def observe_latest_report(
             _log_report(collar, uplink, active, position, arrival, order.reported_at, now)
         if may_precede_reset and order.possible_returns:
             observation.add_unsaved_report(order.possible_returns[-1])
+
+
+def detect_slow_clock(collar: CollarState, report: Report, timestamp: float, now: float) -> None:
+    """A backlog also has old timestamps, but none from before the reported version was assigned."""
+    order, age_s = collar.order, now - timestamp
+    if age_s < order.slow_clock_s - MAX_WEBHOOK_LATENCY_S:
+        order.slow_clock_s = 0.0
+    if age_s <= MAX_WEBHOOK_LATENCY_S:
+        return
+    versions = (
+        report.active and report.active.receipt.version,
+        report.stored and report.stored.version,
+        report.progress and report.progress.transfer and report.progress.transfer.version,
+    )
+    if any(
+        each.version in versions and timestamp + MAX_WEBHOOK_LATENCY_S < each.assigned_at <= now
+        for each in collar.record.assignments + collar.record.superseded
+    ):
+        order.slow_clock_s = age_s
 
 
 def observe_earlier_report(collar: CollarState, uplink: Uplink, report: Report, now: float) -> None:
@@ -134,6 +154,7 @@ def _log_report(
         is_answer=arrival in (Arrival.HIGHEST, Arrival.LATEST) and has_proven_liveness(collar),
         may_be_lost_report=order.may_be_lost_uplink,
         fence_fingerprint=fence.fingerprint if fence else None,
+        has_slow_clock=order.has_slow_clock(now - uplink.received_at),
     )
     is_near_escape = arrival is not Arrival.HIGHEST and reported_at <= order.escaped_at + MAX_WEBHOOK_DELAY_S
     if report.is_escaped:

@@ -10,7 +10,11 @@ from cuesta.lorawan.events import Uplink
 from cuesta.protocol.records import ContainmentReport
 from cuesta.protocol.report import Report
 from cuesta.protocol.retirement_records import Retirement
-from cuesta.reconciler.collars.observing import observe_earlier_report, observe_latest_report
+from cuesta.reconciler.collars.observing import (
+    detect_slow_clock,
+    observe_earlier_report,
+    observe_latest_report,
+)
 from cuesta.reconciler.collars.state import CollarState
 
 
@@ -25,12 +29,16 @@ def observe_retired_report(
     collar.observation.position = retirement.position
     order = collar.order
 
-    # The age of the last contact's timestamp is a delay or a slow clock. An equal age shows the latter.
+    # The age of the last contact's timestamp is a delay or a slow clock. Without proof, it is a delay.
+    detect_slow_clock(collar, report, uplink.received_at, now)
     earliest_time = uplink.received_at + order.clock_offset_s
     latest_time = earliest_time + (record.last_seen_at - order.reported_at if order.reported_at else 0)
     if earliest_time > retirement.retired_at:  # The offset can be from a delay of over an hour.
         earliest_time = min(earliest_time, uplink.received_at)
-    sent_at = latest_time if abs(now - latest_time) <= MAX_WEBHOOK_LATENCY_S else earliest_time
+    is_prompt = (
+        order.has_slow_clock(now - uplink.received_at) and abs(now - latest_time) <= MAX_WEBHOOK_LATENCY_S
+    )
+    sent_at = latest_time if is_prompt else earliest_time
     # After its retirement, a collar that leaves its fence is being carried away.
     if earliest_time <= retirement.pruned_until or sent_at > retirement.retired_at:
         return []

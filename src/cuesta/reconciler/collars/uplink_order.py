@@ -65,6 +65,8 @@ class UplinkOrder(Struct, gc=False, array_like=True):
     lost_frame_count: int = 0  # Restores can have lost this many uplinks.
     max_lost_frame_counter: int = -1  # This is the highest counter that those can have had in this session.
     malformed_score: int = 0  # `credibility` keeps this measure of doubt about the session key.
+    # This is the age of a timestamp that no backlog can explain, or 0 if the clock is not known to be slow.
+    slow_clock_s: float = 0.0
 
     @property
     def may_be_lost_uplink(self) -> bool:
@@ -102,6 +104,10 @@ class UplinkOrder(Struct, gc=False, array_like=True):
 
     def precedes_latest(self, timestamp: float) -> bool:
         return timestamp + self.clock_offset_s < self.reported_at
+
+    def has_slow_clock(self, age_s: float) -> bool:
+        """Return whether a proven error of the clock explains a timestamp that is `age_s` old."""
+        return self.slow_clock_s > 0 and abs(age_s - self.slow_clock_s) <= MAX_WEBHOOK_LATENCY_S
 
     def choose_next_time(self, timestamp: float, now: float) -> float:
         """Return a time after `reported_at`: the `timestamp` if that is plausible, else `now`."""

@@ -47,7 +47,7 @@ def _build_retirement(row: Record, assignment: Assignment | None) -> Retirement:
         key=b"",
         confirmed_version=row["confirmed_version"],
         confirmed_fence=assignment.fence if assignment and is_confirmed else None,
-        superseded=(assignment,) if assignment and not is_confirmed else (),
+        superseded=(assignment,) if assignment else (),
         last_seen_at=row["seen_at"] or 0.0,
         uplink_order=row["uplink_order"] or b"",
     )

@@ -60,7 +60,7 @@ async def select_own_reports(
         for report in collar_reports:
             if own_report := _select_own_report(row, due_fence, report, collar_reports):
                 selected.append(own_report)
-            elif _estimate_time(report, collar_reports) <= (row["ended_at"] or 0) and (
+            elif _estimate_earliest_time(report, collar_reports) <= (row["ended_at"] or 0) and (
                 event := await _record_former_escape(connection, row, report)
             ):
                 events.append(event)
@@ -69,10 +69,15 @@ async def select_own_reports(
 
 
 def _estimate_time(report: ContainmentReport, reports: Sequence[ContainmentReport]) -> float:
-    """A timestamp that is as old as that of another report is from a slow clock, and was not delayed."""
+    """A timestamp that is as old as that of another report is probably from a slow clock."""
     is_prompt = any(each.digest != report.digest and have_equal_ages(each, report) for each in reports)
     is_old = report.arrived_at - report.reported_at > MAX_WEBHOOK_LATENCY_S
     return report.arrived_at if is_prompt and is_old else report.reported_at
+
+
+def _estimate_earliest_time(report: ContainmentReport, reports: Sequence[ContainmentReport]) -> float:
+    """A constant backlog also has timestamps of equal age. Only a proven slow clock rules it out."""
+    return _estimate_time(report, reports) if report.has_slow_clock else report.reported_at
 
 
 def _select_own_report(
@@ -82,7 +87,8 @@ def _select_own_report(
         return report
     sent_at = _estimate_time(report, reports)
     if row["retired_at"] and sent_at > row["retired_at"]:
-        return None
+        is_carried = _estimate_earliest_time(report, reports) > row["retired_at"]
+        return None if is_carried else structs.replace(report, may_be_carried=True)
     if row["started_at"] is None or 0 < row["first_version"] <= report.version:
         return report
     if sent_at < row["started_at"]:
