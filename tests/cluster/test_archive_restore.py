@@ -39,7 +39,7 @@ from cuesta.domain.schedules import VERSION_BURST
 from cuesta.storage.connection.database import Database
 from cuesta.storage.maintenance.schema import NUMBERED_MIGRATION_IDS, apply_migrations
 from cuesta.storage.maintenance.upgrade import is_schema_current, migrate
-from tests.reproductions.support.releases import install_release
+from tests.reproductions.support.releases import RELEASE_COMMITS, install_release
 from tests.support.cluster import connect_database
 from tests.support.object_store import run_object_store
 
@@ -355,8 +355,9 @@ async def test_base_backup_is_not_repeated_if_the_bucket_refuses_deletes(
     assert len(list_base_backups(host.bucket)) == 2
 
 
-async def test_archive_of_release_0_3_restores(deployment_directory, directory):
-    executable = await asyncio.to_thread(install_release, "0.3.0")
+@pytest.mark.parametrize("release", list(RELEASE_COMMITS)[2:])  # 0.1.0 had none, and 0.2.0 used Barman.
+async def test_archive_of_each_release_restores(deployment_directory, directory, release):
+    executable = await asyncio.to_thread(install_release, release)
     host = Host(deployment_directory, directory / "lost")
     await host.bootstrap_database()
     replace_link(host.directory / "bin/cuesta", executable)
@@ -366,7 +367,7 @@ async def test_archive_of_release_0_3_restores(deployment_directory, directory):
         await run_command("the base backup", Command([executable.with_name("python"), "-c", *arguments]))
         await add_ranch(database, "archived")
         await host.archive_current_segment()
-    assert not host.bucket.list_objects("owner/")
+    assert bool(host.bucket.list_objects("owner/")) == (release != "0.3.0")
     assert await Host(deployment_directory, directory / "new").restore_ranch_ids() == {"archived"}
 
 
