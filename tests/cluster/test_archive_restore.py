@@ -132,6 +132,12 @@ class Host:
         shutil.rmtree(self.directory)
         return ranch_ids
 
+    async def restore_and_add_ranch(self, ranch_id, target=None):
+        await self.bootstrap_database(target)
+        async with self.run_server() as database:
+            await add_ranch(database, ranch_id)
+            await self.archive_current_segment()
+
     def build_barman_arguments(self, name, *options):
         return [f"{BARMAN_DIRECTORY}/bin/barman-cloud-{name}", "--zstd", *options, self.archive.url, "cuesta"]
 
@@ -259,11 +265,7 @@ async def test_restore_skips_a_base_backup_that_an_earlier_restore_has_undone(
         await add_ranch(database, "undone")
         await upload_base_backup(host.bucket, host.superuser_url)
         await add_ranch(database, "undone-too")
-    host = Host(deployment_directory, directory / "restored")
-    await host.bootstrap_database(target)
-    async with host.run_server() as database:
-        await add_ranch(database, "later")
-        await host.archive_current_segment()
+    await Host(deployment_directory, directory / "restored").restore_and_add_ranch("later", target)
     assert await Host(deployment_directory, directory / "new").restore_ranch_ids() == {"archived", "later"}
 
 
@@ -335,11 +337,7 @@ async def test_restore_skips_a_base_backup_that_was_running_at_the_target_of_an_
         may_upload.set()
         await backup
         await add_ranch(database, "undone-too")
-    host = Host(deployment_directory, directory / "restored")
-    await host.bootstrap_database(target)
-    async with host.run_server() as database:
-        await add_ranch(database, "later")
-        await host.archive_current_segment()
+    await Host(deployment_directory, directory / "restored").restore_and_add_ranch("later", target)
     assert await Host(deployment_directory, directory / "new").restore_ranch_ids() == {"archived", "later"}
 
 
@@ -376,11 +374,7 @@ async def test_rehearsal_leaves_the_archive_to_the_database_that_keeps_running(
 ):
     async with run_archived_host(deployment_directory, directory) as (host, database):
         await host.archive_current_segment()
-        copy = Host(deployment_directory, directory / "copy")
-        await copy.bootstrap_database()
-        async with copy.run_server() as copied_database:
-            await add_ranch(copied_database, "rehearsed")
-            await copy.archive_current_segment()
+        await Host(deployment_directory, directory / "copy").restore_and_add_ranch("rehearsed")
         await asyncio.sleep(MAX_COPY_REORDERING.seconds + 2)  # The bucket's times are whole seconds.
         await add_ranch(database, "later")
     host = Host(deployment_directory, directory / "new")

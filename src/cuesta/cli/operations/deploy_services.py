@@ -129,15 +129,10 @@ async def _maintain_archive(archive: Archive, config: DatabaseStartConfig) -> No
 
 
 async def _encrypt_archive(archive: Archive, superuser_url: str) -> None:
-    """Wait until this host is the primary of a migrated database, when no host writes plain objects."""
+    """Encrypt the archive once the database is migrated, when no host writes plain objects."""
     while True:
-        await asyncio.sleep(BACKUP_RETRY_DELAY_S)
-        if not await query_value(superuser_url, _IS_PRIMARY):
-            continue
         try:
-            async with _open_database(superuser_url) as database:
-                if not await is_schema_current(database):
-                    continue
+            await _wait_until_migrated_primary(superuser_url, BACKUP_RETRY_DELAY_S)
             await asyncio.to_thread(Bucket(archive).encrypt_plain_objects)
         except (StoreUnavailableError, ClusterError) as error:
             logger.error("archive_encryption_failed", reason=str(error))
@@ -149,17 +144,25 @@ async def _record_restores(archive: Archive, superuser_url: str) -> None:
     """Copy each new version offset to the archive, such as that of a restored backup file."""
     recorded_offset = 0
     while True:
-        await asyncio.sleep(CHECK_INTERVAL_S)
-        if not await query_value(superuser_url, _IS_PRIMARY):
-            continue
         try:
+            await _wait_until_migrated_primary(superuser_url, CHECK_INTERVAL_S)
             async with _open_database(superuser_url) as database:
-                offset = await fetch_version_offset(database) if await is_schema_current(database) else 0
+                offset = await fetch_version_offset(database)
             if offset > recorded_offset:
                 await asyncio.to_thread(write_version_offset, Bucket(archive), offset)
                 recorded_offset = offset
         except (StoreUnavailableError, ClusterError) as error:
             logger.warning("restore_not_recorded", reason=str(error))
+
+
+async def _wait_until_migrated_primary(superuser_url: str, interval_s: float) -> None:
+    """Return when this host is the primary and its schema is current. `interval_s` precedes each check."""
+    while True:
+        await asyncio.sleep(interval_s)
+        if await query_value(superuser_url, _IS_PRIMARY):
+            async with _open_database(superuser_url) as database:
+                if await is_schema_current(database):
+                    return
 
 
 def _open_database(superuser_url: str) -> Database:
