@@ -26,6 +26,7 @@ class Installation:
         self.database, self.ranch_id = database, ranch_id
         self._directory, self._run_guide = directory, run_guide
         self._roles = {}  # The key is the person's id.
+        self._services = {}  # The key is the qualified name. Each save has a unique service.
         self.backup_paths, self.codes = [], []
         self._revoked_ids, self._ended_ids, self._used_codes, self._removed_names = set(), set(), set(), set()
 
@@ -93,9 +94,9 @@ class Installation:
 
     async def put_destination(self, name, **settings):
         change = destinations.DestinationChange(self.ranch_id, name, "administrator")
-        await destinations.put_destination(
-            self.database, change, destinations.Address(name, "", None), settings, True
-        )
+        address = destinations.Address(name, uuid.uuid4().hex[:8], None)
+        await destinations.put_destination(self.database, change, address, settings, True)
+        self._services[f"{self.ranch_id}/{name}"] = address.service
         self._removed_names.discard(f"{self.ranch_id}/{name}")
 
     async def remove_destination(self, name):
@@ -103,6 +104,13 @@ class Installation:
             change = destinations.DestinationChange(self.ranch_id, name, "administrator")
             await destinations.delete_destination(self.database, change)
             self._removed_names.add(f"{self.ranch_id}/{name}")
+
+    async def check_saved_destinations(self):
+        """A destination that was not removed has its latest address, unless no database has that save."""
+        rows = await self.database.fetch("SELECT details ->> 'service' FROM access_log")
+        records = await destinations.list_destinations(self.database, self.ranch_id, "", 99)
+        expected = {service for name, service in self._services.items() if name not in self._removed_names}
+        assert expected & {row[0] for row in rows} <= {each.service for each in records}
 
     async def list_destinations(self):
         """Return whether each destination gets alerts, by its qualified name."""
@@ -131,7 +139,9 @@ class Installation:
         await restore_backup(self.database, path, replace=True, fleet_key=fleet_key)
         active_ids = {token.id for token in valid_tokens.values() if token.status == "active"}
         assert active_ids <= set(await self.list_valid_tokens())
-        assert has_alerts.keys() <= set(await self.list_destinations())
+        # An earlier restore can have brought back a removed destination, as a suspended one.
+        assert has_alerts.keys() - (await self.list_destinations()).keys() <= self._removed_names
+        await self.check_saved_destinations()
         for token_id, has_role in (await self.compare_roles()).items():
             assert has_role or not had_role.get(token_id)
 
