@@ -124,10 +124,13 @@ class Installation:
         await write_backup(self.database, path, FLEET_KEY)
         return path
 
+    async def drop_schemas(self):
+        async with self.database.write(timeout_s=None) as connection:
+            await connection.execute("DROP SCHEMA cuesta, cuesta_2 CASCADE")
+
     async def restore_backup(self, path, loses_database=False):
         if loses_database:
-            async with self.database.write(timeout_s=None) as connection:
-                await connection.execute("DROP SCHEMA cuesta, cuesta_2 CASCADE")
+            await self.drop_schemas()
             await restore_backup(self.database, path, replace=False, fleet_key=FLEET_KEY)
         else:
             await self.replace_database(path, FLEET_KEY)

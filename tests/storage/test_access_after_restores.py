@@ -6,10 +6,15 @@ from random import Random
 import pytest
 
 from cuesta.storage.maintenance.backup import finish_archive_restore, restore_backup
+from cuesta.storage.maintenance.restored_destinations import (
+    reinstate_destinations,
+    remove_suspended_destinations,
+)
 from cuesta.storage.maintenance.restored_tokens import list_suspended_tokens, reinstate_tokens
 from cuesta.storage.maintenance.schema import MIGRATION_DIRECTORY
 from cuesta.storage.notifications import destinations
 from cuesta.storage.people.access_changes import set_role
+from cuesta.storage.people.access_log import list_entries
 from cuesta.storage.people.tokens import log_token_changes
 from tests.restores.access import ACCESS_WEIGHTS, Installation
 from tests.storage.test_after_restore import run_guide
@@ -66,12 +71,47 @@ async def test_second_restore_keeps_the_later_role_and_url(installation, restore
     change = destinations.DestinationChange(installation.ranch_id, "office", "administrator")
     await destinations.put_destination(database, change, destinations.Address("later", "", None), {}, True)
     await installation.write_backup()
-    async with database.write(timeout_s=None) as connection:
-        await connection.execute("DROP SCHEMA cuesta, cuesta_2 CASCADE")
+    await installation.drop_schemas()
     for path in sorted(installation.backup_paths, reverse=not restores_earlier_backup_first):
         await restore_backup(database, path, replace=True, fleet_key=FLEET_KEY)
     assert [token.role for token in await list_suspended_tokens(database)] == ["viewer"]
     assert await database.fetch("SELECT url, is_suspended FROM destinations") == [("later", True)]
+
+
+@pytest.mark.parametrize("is_removed_first", [False, True])
+async def test_later_backup_replaces_the_destinations_of_a_finished_restore(installation, is_removed_first):
+    await installation.put_destination("office")
+    if is_removed_first:
+        await installation.remove_destination("office")
+    earlier_path = await installation.write_backup()
+    await installation.put_destination("office")
+    path = await installation.write_backup()
+    expected_rows = await installation.database.fetch("SELECT url, service FROM destinations")
+    await installation.restore_backup(earlier_path, loses_database=True)
+    await installation.restore_backup(path)
+    assert await installation.database.fetch("SELECT url, service FROM destinations") == expected_rows
+
+
+@pytest.mark.parametrize("is_reinstated", [False, True])
+async def test_destination_that_a_later_backup_has_removed_gets_no_alerts(installation, is_reinstated):
+    database, name = installation.database, f"{installation.ranch_id}/office"
+    await installation.put_destination("office")
+    earlier_path = await installation.write_backup()
+    await installation.remove_destination("office")
+    path = await installation.write_backup()
+    await installation.drop_schemas()
+    await restore_backup(database, earlier_path, replace=False, fleet_key=FLEET_KEY)
+    await reinstate_destinations(database, [name] if is_reinstated else [])
+    await installation.replace_database(path, FLEET_KEY)
+    assert await installation.list_destinations() == ({name: False} if is_reinstated else {})
+
+
+async def test_removal_of_a_suspended_destination_is_logged(installation):
+    await installation.put_destination("office")
+    await finish_archive_restore(installation.database)
+    await remove_suspended_destinations(installation.database)
+    [entry] = await list_entries(installation.database, installation.ranch_id, None, 1)
+    assert (entry.author, entry.action, entry.subject) == ("administrator", "destination_removed", "office")
 
 
 async def test_upgrade_ends_the_access_that_a_restore_of_release_0_3_has_revived(installation):

@@ -11,7 +11,7 @@ from cuesta.storage.maintenance.keys import FleetKeyError, verify_fleet_key
 from cuesta.storage.maintenance.replaced_rows import ReplacedRows
 from cuesta.storage.maintenance.restored_airtime import keep_replaced_airtime
 from cuesta.storage.maintenance.restored_destinations import (
-    fetch_latest_change_ids,
+    compare_access_logs,
     suspend_unknown_destinations,
 )
 from cuesta.storage.maintenance.restored_tokens import suspend_unknown_tokens
@@ -45,9 +45,8 @@ class ReplacedState:
         ):
             raise FleetKeyError
         await _insert_missing_rows(connection, "signing_keys", self.signing_keys)
-        restored_change_ids = await fetch_latest_change_ids(connection)
+        is_replaced_later = await compare_access_logs(connection, self.access_log)
         await _insert_missing_rows(connection, "access_log", self.access_log)
-        changed_ids = dict(await fetch_latest_change_ids(connection) - restored_change_ids)
         await connection.execute(
             """UPDATE contacts c SET uplink_order = r.uplink_order FROM replaced_uplink_orders r
             WHERE r.dev_eui = c.dev_eui AND r.uplink_order <> ''
@@ -71,7 +70,7 @@ class ReplacedState:
         )
         await suspend_unknown_tokens(connection, ReplacedRows(self.tokens, adds_rows))
         await suspend_unknown_destinations(
-            connection, ReplacedRows(self.destinations, adds_rows), changed_ids
+            connection, ReplacedRows(self.destinations, adds_rows), is_replaced_later
         )
         await keep_replaced_airtime(
             connection, self.installation, self.airtime_charges, self.airtime_reserves

@@ -1,11 +1,11 @@
 """A restore must not send events to a destination that was removed after the backup.
 
-A destination keeps the settings that it had in the replaced database. Any other is suspended: its cursor
-stays where it is, and retains the later events, until the operator reinstates or removes it.
+A destination keeps the settings that it had in the replaced database, unless the backup has a later change.
+Any other is suspended: its cursor retains the later events until the operator reinstates or removes it.
 """
 
 import json
-from collections.abc import Collection, Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from cuesta.storage.connection.database import Connection, Database
@@ -13,6 +13,8 @@ from cuesta.storage.errors import NotFoundError
 from cuesta.storage.maintenance.replaced_rows import IS_UNSUSPENDED, NO_ROWS, ReplacedRows
 from cuesta.storage.notifications.entitlement import HAS_ACCESS, IS_WITHHELD
 from cuesta.storage.notifications.recipients import add_placeholders, delete_unused_recipients
+from cuesta.storage.people.access_log import NewEntry, append_entries
+from cuesta.storage.people.tokens import ADMINISTRATOR_NAME
 
 _KEY_COLUMNS = ["ranch_id", "destination_id"]
 _QUALIFIED_ID = "ranch_id || '/' || destination_id"
@@ -29,30 +31,50 @@ class StoppedDestination(NamedTuple):
     has_access: bool  # If this is true, its events are withheld. Otherwise they are discarded.
 
 
-async def fetch_latest_change_ids(connection: Connection) -> set[tuple[str, str]]:
-    """Return each destination's qualified id, with the id of its latest entry in the access log."""
+async def compare_access_logs(connection: Connection, replaced_log: str) -> dict[str, bool]:
+    """Return whether `replaced_log` has a later change than the restored log, by qualified id.
+
+    A destination whose latest entry is the same in both logs is omitted.
+    """
     rows = await connection.fetch(
-        """SELECT ranch_id || '/' || subject, max(entry_id) FROM access_log
-        WHERE starts_with(action, 'destination_') GROUP BY 1"""
+        """
+        SELECT ranch_id || '/' || subject, (array_agg(is_replaced ORDER BY entry_id DESC))[1] FROM (
+            SELECT *, false AS is_replaced FROM access_log
+            UNION ALL SELECT *, true FROM json_populate_recordset(NULL::access_log, $1::text::json)
+        ) AS entries WHERE starts_with(action, 'destination_') GROUP BY 1
+        HAVING max(entry_id) FILTER (WHERE is_replaced)
+            IS DISTINCT FROM max(entry_id) FILTER (WHERE NOT is_replaced)
+        """,
+        replaced_log,
     )
-    return {(row[0], row[1]) for row in rows}
+    return {row[0]: row[1] for row in rows}
 
 
 async def suspend_unknown_destinations(
-    connection: Connection, replaced: ReplacedRows = NO_ROWS, changed_ids: Collection[str] = ()
+    connection: Connection, replaced: ReplacedRows = NO_ROWS, is_replaced_later: Mapping[str, bool] = {}
 ) -> None:
-    """`changed_ids` names those whose `replaced` row is the later one, even if it is suspended."""
+    """`is_replaced_later` is the result of `compare_access_logs`."""
     # The rows of release 0.2.0, which have no person, lack the event types that later migrations add.
     rows = json.loads(replaced.content)
     for row in rows:
         if "person_id" not in row:
             del row["event_types"]
-    later_rows = [row for row in rows if f"{row['ranch_id']}/{row['destination_id']}" in changed_ids]
-    await ReplacedRows(json.dumps(later_rows)).merge_into_table(connection, "destinations", _KEY_COLUMNS)
-    replaced = replaced._replace(content=json.dumps(rows))
+
+    async def merge_rows(condition: str, *, is_later: bool | None) -> list[str]:
+        selected_rows = [
+            row
+            for row in rows
+            if is_replaced_later.get(f"{row['ranch_id']}/{row['destination_id']}") is is_later
+        ]
+        selected = replaced._replace(content=json.dumps(selected_rows))
+        return await selected.merge_into_table(connection, "destinations", _KEY_COLUMNS, condition)
+
+    known_ids = await merge_rows("true", is_later=True) + await merge_rows(IS_UNSUSPENDED, is_later=None)
+    # The operator has reinstated these, possibly without knowing of the backup's removal.
+    await merge_rows(f"{IS_UNSUSPENDED} AND restored.url IS NULL", is_later=False)
     await connection.execute(
         f"UPDATE destinations SET is_suspended = true WHERE url IS NOT NULL AND {_QUALIFIED_ID} <> ALL ($1)",
-        await replaced.merge_into_table(connection, "destinations", _KEY_COLUMNS, IS_UNSUSPENDED),
+        known_ids,
     )
     await delete_unused_recipients(connection)
     await add_placeholders(connection)
@@ -84,8 +106,10 @@ async def reinstate_destinations(database: Database, qualified_ids: Sequence[str
 
 async def remove_suspended_destinations(database: Database) -> None:
     async with database.write() as connection:
-        await connection.execute(
+        rows = await connection.fetch(
             """UPDATE destinations SET url = NULL, webhook_secret = NULL, is_suspended = false
-            WHERE is_suspended"""
+            WHERE is_suspended RETURNING ranch_id, destination_id"""
         )
+        entries = [NewEntry(row[0], ADMINISTRATOR_NAME, "destination_removed", row[1], {}) for row in rows]
+        await append_entries(connection, entries)
         await delete_unused_recipients(connection)
