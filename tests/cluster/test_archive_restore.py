@@ -26,7 +26,7 @@ from cuesta.deploy.archive import wal
 from cuesta.deploy.archive.base_backups import list_base_backups, upload_base_backup
 from cuesta.deploy.archive.bootstrap import TARGET_FILE, RecoveryTarget
 from cuesta.deploy.archive.bucket import Bucket, read_archive
-from cuesta.deploy.archive.timelines import MAX_COPY_REORDERING
+from cuesta.deploy.archive.timelines import MAX_COPY_REORDERING, find_current_timeline
 from cuesta.deploy.archive.wal import build_archive_parameters, upload_wal_file
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import write_state
@@ -380,6 +380,33 @@ async def test_rehearsal_leaves_the_archive_to_the_database_that_keeps_running(
     host = Host(deployment_directory, directory / "new")
     assert await host.restore_ranch_ids() == {"archived", "later"}
     assert await host.restore_ranch_ids(RecoveryTarget(timeline=500)) == {"archived", "rehearsed"}
+    # A copy of the bucket writes the rehearsal's timeline last.
+    await copy_objects_in_place(host.bucket, host.bucket.list_objects(""))
+    with pytest.raises(ClusterError, match="--timeline"):
+        await host.bootstrap_database()
+
+
+async def copy_objects_in_place(bucket, names):
+    await asyncio.sleep(1)  # The bucket's times are whole seconds.
+    for name in sorted(names):
+        bucket.write_metadata(name, bucket.read_metadata(name))
+
+
+async def test_restore_ignores_an_abandoned_timeline_that_was_copied_back(
+    deployment_directory, directory, monkeypatch
+):
+    monkeypatch.setattr("cuesta.deploy.archive.timelines.MAX_COPY_REORDERING", timedelta())
+    async with run_archived_host(deployment_directory, directory) as (host, database):
+        target = RecoveryTarget(datetime.now(UTC))
+        await add_ranch(database, "undone")
+    abandoned_names = host.bucket.list_objects("wals/")
+    await Host(deployment_directory, directory / "restored").restore_and_add_ranch("later", target)
+    # A database that kept running with a slow clock would upload its last segment in the same way.
+    await copy_objects_in_place(host.bucket, [max(abandoned_names)])
+    with pytest.raises(ClusterError, match="--timeline"):
+        find_current_timeline(host.bucket)
+    await copy_objects_in_place(host.bucket, abandoned_names)
+    assert await Host(deployment_directory, directory / "new").restore_ranch_ids() == {"archived", "later"}
 
 
 async def test_segment_is_uploaded_although_the_timer_of_postgresql_is_late(

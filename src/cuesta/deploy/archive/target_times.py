@@ -1,4 +1,4 @@
-"""Finds the position of a time in the archived WAL.
+"""Reads the times of commits from the archived WAL, and finds the position of a time there.
 
 PostgreSQL stops at the first commit with a later timestamp, even if the primary's clock was only briefly
 ahead. The bucket's clock exposes such a commit, because none can follow the upload of its segment.
@@ -7,6 +7,7 @@ ahead. The bucket's clock exposes such a commit, because none can follow the upl
 import re
 import subprocess
 import tempfile
+from contextlib import suppress
 from datetime import datetime, timedelta
 from itertools import groupby
 from pathlib import Path
@@ -17,6 +18,7 @@ from cuesta.deploy.archive.wal import SEGMENT_BYTES, download_wal_file, get_segm
 from cuesta.deploy.errors import ClusterError
 
 CLOCK_TOLERANCE = timedelta(seconds=30)
+MAX_IDLE_SEGMENT_COUNT = 8  # An idle database ends with a few segments that have only checkpoints.
 
 _COMMIT_PATTERN = re.compile(r"lsn: (\w+)/(\w+), prev \S+ desc: (?:COMMIT|ABORT) ([\d-]+ [\d:.]+) UTC")
 
@@ -58,6 +60,19 @@ def select_target_lsn(commits: list[Commit], time: datetime) -> str | None:
         else:
             return uncertain_lsn or commit.lsn
     return uncertain_lsn
+
+
+def find_last_commit_time(bucket: Bucket, upload_times: dict[str, datetime]) -> datetime | None:
+    """Return the time of the last commit in the segments of `upload_times`, at most that of its upload.
+
+    Return None if the last segments have no commit or are unreadable, because a restore may not need them.
+    """
+    segments = sorted(upload_times.items())
+    with suppress(ClusterError, OSError):
+        for segment_count in (1, MAX_IDLE_SEGMENT_COUNT):
+            if commits := _list_commits(bucket, dict(segments[-segment_count:])):
+                return min(commits[-1].committed_at, commits[-1].uploaded_at)
+    return None
 
 
 def _list_commits(bucket: Bucket, upload_times: dict[str, datetime]) -> list[Commit]:

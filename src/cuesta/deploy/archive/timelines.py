@@ -13,6 +13,7 @@ from pathlib import Path
 
 from cuesta.deploy.archive.base_backups import BaseBackup, list_base_backups
 from cuesta.deploy.archive.bucket import Bucket
+from cuesta.deploy.archive.target_times import find_last_commit_time
 from cuesta.deploy.archive.wal import (
     SEGMENT_BYTES,
     download_wal_file,
@@ -51,18 +52,36 @@ def find_current_timeline(bucket: Bucket) -> int:
         candidates = {last_timelines[each] for each in _list_latest_ranges(bucket)} or candidates
     if len(candidates) > 1:
         raise ClusterError(
-            f"the databases on timelines {' and '.join(map(str, sorted(candidates)))} both upload to "
-            f"{bucket.archive.url}; stop the copy, or choose with `cuesta deploy restore --timeline`"
+            f"the databases on timelines {' and '.join(map(str, sorted(candidates)))} can each be the last "
+            f"that wrote to {bucket.archive.url}; stop any copy, or choose with "
+            "`cuesta deploy restore --timeline`"
         )
     return candidates.pop()
 
 
-def _list_latest_ranges(bucket: Bucket) -> list[int]:
+def _list_latest_ranges(bucket: Bucket) -> set[int]:
+    """Return each range that can be the latest. A copy changes upload times, and a wrong clock commit times.
+
+    One range remains if the last commit confirms the highest one that the uploads allow.
+    """
+    segments = sorted(list_segments(bucket, format_segment_name(1, 0)).items())
+    candidates = set(_list_last_uploaded_ranges(segments))
+    commit_times = {
+        index: committed_at
+        for index, items in groupby(segments, lambda item: get_timeline(item[0]) // TIMELINE_RANGE_SIZE)
+        if (committed_at := find_last_commit_time(bucket, dict(items)))
+    }
+    if not candidates or not candidates <= commit_times.keys():
+        return candidates
+    latest = max(commit_times, key=commit_times.__getitem__)
+    return {latest} if latest == max(candidates) else candidates | {latest}
+
+
+def _list_last_uploaded_ranges(segments: list[tuple[str, datetime]]) -> list[int]:
     """Return the range whose last segment is the latest upload, and each higher one that is close behind.
 
     The time of any other object says nothing, because an operator can have put it back.
     """
-    segments = sorted(list_segments(bucket, format_segment_name(1, 0)).items())
     times = {get_timeline(name) // TIMELINE_RANGE_SIZE: uploaded_at for name, uploaded_at in segments}
     latest = max(reversed(times), key=times.__getitem__, default=0)
     first_times = {
