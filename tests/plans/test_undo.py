@@ -98,14 +98,23 @@ async def test_a_restored_release_suspends_a_colleagues_pen_only_after_a_review(
     assert await farmer.get_herd_plan() == [None]
 
 
-@pytest.mark.parametrize(
-    "herd_count",
-    [2, pytest.param(401, marks=pytest.mark.xfail(strict=True, reason="The digest would not fit in a URL."))],
-)
+@pytest.mark.parametrize("herd_count", [2, 401, 402])
 def test_a_review_covers_a_risk_that_has_disappeared_for_one_herd(herd_count):
     findings = [Finding(Risk("keeps_fence", "caution"), f"herd-{index}", None) for index in range(herd_count)]
     fewer, more = (compute_risk_digests(build_warnings(each)) for each in (findings[1:], findings))
     assert (is_reviewed(fewer, more), is_reviewed(more, fewer)) == (True, False)
+
+
+@pytest.mark.parametrize(("ended_count", "new_count"), [(0, 0), (398, 0), (0, 1), (1, 1), (398, 1), (900, 1)])
+def test_a_review_of_a_thousand_risks_covers_ended_risks_but_no_new_one(ended_count, new_count):
+    def compute_digest(indexes):
+        findings = [Finding(Risk("keeps_fence", "caution"), f"herd-{index}", None) for index in indexes]
+        return "0" * 32 + compute_risk_digests(build_warnings(findings))
+
+    reviewed, present = compute_digest(range(1000)), compute_digest(range(ended_count, 1000 + new_count))
+    assert len(reviewed) <= 4096
+    assert is_reviewed(present, reviewed) == (not new_count)
+    assert not is_reviewed("1" + present[1:], reviewed)
 
 
 async def test_undo_and_cancellation_keep_the_paddocks_name(farmer):

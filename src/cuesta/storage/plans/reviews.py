@@ -1,8 +1,9 @@
 """Saves only what was reviewed: `expected_changes` is a digest of the changes and of each risk."""
 
 import hashlib
+import re
 from collections.abc import Sequence
-from itertools import groupby
+from itertools import pairwise
 
 import msgspec
 
@@ -13,7 +14,9 @@ from cuesta.storage.plans.change_records import build_conflict
 from cuesta.storage.ranches.transactions import LockedRanch
 
 RISK_SEPARATOR = "."
-_MAX_RISK_DIGEST_COUNT = 400  # A digest is sent in a URL, and each of these adds 9 characters.
+_MAX_VALUE_COUNT = 400  # A digest is sent in a URL, and each 32-bit value adds up to 9 characters.
+_SKETCH = re.compile(f"[0-9a-f]{{{8 * _MAX_VALUE_COUNT}}}")
+_PRIME = 2**32 - 5
 
 
 async def check_reviewed_changes(
@@ -34,7 +37,7 @@ def add_reviewed_risks(
 
 
 def compute_risk_digests(warnings: Sequence[RiskWarning]) -> str:
-    """Return a digest for each kind of warning, herd and hazard, or for each kind if those are too many.
+    """Return a digest for each kind of warning, herd and hazard, or one sketch if those are too many.
 
     They omit the counts and positions that reports change.
     """
@@ -46,15 +49,46 @@ def compute_risk_digests(warnings: Sequence[RiskWarning]) -> str:
             if warning.severity != "note"
         }
     )
-    field_count = None if len(risks) <= _MAX_RISK_DIGEST_COUNT else 2
-    return "".join(
-        RISK_SEPARATOR + hashlib.sha256(msgspec.json.encode(list(group))).hexdigest()[:8]
-        for _, group in groupby(risks, key=lambda risk: risk[:field_count])
-    )
+    hashes = [int.from_bytes(hashlib.sha256(msgspec.json.encode([risk])).digest()[:4]) for risk in risks]
+    if len(hashes) <= _MAX_VALUE_COUNT:
+        return "".join(f"{RISK_SEPARATOR}{each:08x}" for each in hashes)
+    return RISK_SEPARATOR + "".join(f"{each:08x}" for each in _compute_sketch(hashes))
 
 
 def is_reviewed(digest: str, expected_digest: str | None) -> bool:
     """A risk that has disappeared since the review needs no further one."""
-    return expected_digest is None or set(digest.split(RISK_SEPARATOR)) <= set(
-        expected_digest.split(RISK_SEPARATOR)
-    )
+    if expected_digest is None:
+        return True
+    changes, *risks = digest.split(RISK_SEPARATOR)
+    reviewed_changes, *reviewed_risks = expected_digest.split(RISK_SEPARATOR)
+    if changes != reviewed_changes:
+        return False
+    if risks and (reviewed_sketch := _parse_sketch(reviewed_risks)):
+        sketch = _parse_sketch(risks) or _compute_sketch([int(each, 16) for each in risks])
+        return _is_subset(sketch, reviewed_sketch)
+    return set(risks) <= set(reviewed_risks)
+
+
+def _compute_sketch(hashes: Sequence[int]) -> list[int]:
+    """Evaluate the product of `x + hash`, modulo `_PRIME`, at x = 1, 2, and so on. No factor is 0."""
+    values = [1] * _MAX_VALUE_COUNT
+    for offset in (each % (_PRIME - _MAX_VALUE_COUNT) for each in hashes):
+        values = [value * factor % _PRIME for factor, value in enumerate(values, offset + 1)]
+    return values
+
+
+def _parse_sketch(parts: Sequence[str]) -> list[int]:
+    if not (parts and _SKETCH.fullmatch(parts[0])):
+        return []
+    return [int(each, 16) for each in re.findall(".{8}", parts[0])]
+
+
+def _is_subset(sketch: Sequence[int], superset_sketch: Sequence[int]) -> bool:
+    """Only for a subset is the quotient a polynomial, whose finite differences of higher order are 0.
+
+    The result is False also if the subset lacks `_MAX_VALUE_COUNT - 1` or more elements.
+    """
+    values = [each * pow(divisor, -1, _PRIME) for each, divisor in zip(superset_sketch, sketch, strict=True)]
+    while len(values) > 1:
+        values = [(right - left) % _PRIME for left, right in pairwise(values)]
+    return values == [0]
