@@ -9,7 +9,7 @@ import pytest
 
 from cuesta.server.api import attempts
 from cuesta.server.api.imports import collars
-from cuesta.storage.connection.database import TIMEOUT_S
+from cuesta.storage.connection.database import BULK_TIMEOUT_S, TIMEOUT_S
 from cuesta.storage.connection.preemption import GRACE_PERIOD_S
 from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.maintenance import retention
@@ -54,6 +54,22 @@ async def test_an_import_is_saved_after_the_urgent_change_that_it_blocked(ranch,
     assert (reply.status, reply.json["collar_count"]) == (201, 3)
     assert (await task).created_count == 1
     assert (await ranch.client.get_collar_plan(dev_eui)).current.edit.id == reply.json["id"]
+
+
+@pytest.mark.parametrize("collection", ["edits", "changes"])
+@pytest.mark.parametrize("is_redo", [False, True])
+async def test_a_named_undo_or_redo_of_a_release_aborts_an_import(ranch, start_stalled, collection, is_redo):
+    await ranch.move_herd()
+    for path in ["/release", "/release/undo"][: 1 + is_redo]:
+        edit = (await ranch.send_request("POST", path)).json
+    work = ranch.client.import_collars(f"dev_eui,herd\n{allocate_dev_euis(1)[0]},{HERD_ID}".encode())
+    task = await start_stalled(collars, "register_rows", work)
+    target_id = edit["id"] if collection == "edits" else edit["changes"]["id"]
+    async with asyncio.timeout(BULK_TIMEOUT_S / 2):  # The import's own timeout must not end its transaction.
+        reply = await ranch.send_request("POST", f"/{collection}/{target_id}/undo")
+    assert (reply.status, reply.json["collar_count"], reply.json["urgent"]) == (201, 3, True)
+    assert (await task).created_count == 1
+    assert (await ranch.client.get_herd(HERD_ID)).is_released == is_redo
 
 
 async def test_a_plan_that_cannot_restart_in_time_is_refused_and_can_be_repeated(

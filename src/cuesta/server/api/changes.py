@@ -45,7 +45,7 @@ async def undo_edit(
     key: IdempotencyKey = None,
 ) -> Reversal:
     """Revert the change that saved the edit."""
-    operation = _extend_timeout(operation).bind_key(key, ["undo", edit_id, scheduled_moves])
+    operation = await _prepare_undo(operation.bind_key(key, ["undo", edit_id, scheduled_moves]), edit_id)
     return convert_reversal(
         await operation.run(reverting.undo_edit, edit_id, scheduled_moves, expected_version)
     )
@@ -91,7 +91,8 @@ async def list_changes(
 @router.post("/changes/{change_id}/undo", **_REVERSAL)
 async def undo_change(operation: Operation, change_id: ResourceId) -> Reversal:
     """Revert a change. Pending moves that it did not add are kept."""
-    return convert_reversal(await _extend_timeout(operation).run(reverting.undo_change, change_id))
+    operation = await _prepare_undo(operation, change_id)
+    return convert_reversal(await operation.run(reverting.undo_change, change_id))
 
 
 @router.post("/herds/{herd_id}/undo", **_REVERSAL)
@@ -131,6 +132,11 @@ async def get_release(context: Context, ranch_id: RanchId) -> Release:
 def _extend_timeout(operation: PlanOperation) -> PlanOperation:
     """The work of a release or an undo grows with the plans, however small its request is."""
     return replace(operation, timeout_s=BULK_TIMEOUT_S)
+
+
+async def _prepare_undo(operation: PlanOperation, target_id: str) -> PlanOperation:
+    priority = await reverting.fetch_undo_priority(operation.context.database, operation.ranch_id, target_id)
+    return _extend_timeout(operation).set_priority(priority)
 
 
 async def _undo_latest_change(

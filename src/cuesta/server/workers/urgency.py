@@ -1,4 +1,4 @@
-"""Recognizes the emergency release and urgent edits. The result only selects a worker."""
+"""Recognizes the emergency release and urgent edits. The result only admits and routes a request."""
 
 import re
 from collections import Counter
@@ -11,6 +11,8 @@ from cuesta.server import overload
 from cuesta.server.http.asgi import read_body
 
 _RELEASE_PATH = re.compile(r"/v1/ranches/[^/]+/release(/undo)?")
+# Such an undo can save a release again, which only the database shows. So no overload may refuse it.
+_NAMED_UNDO_PATH = re.compile(r"/v1/ranches/[^/]+/(edits|changes)/[^/]+/undo")
 _EDIT_PATH = re.compile(r"/v1/ranches/[^/]+/(edits|transit-moves)(/dry-run)?")
 _URGENT_MEMBER = re.compile(rb'"urgent"\s*:\s*true')
 
@@ -20,7 +22,7 @@ async def detect_urgency(scope: Scope, receive: Receive) -> tuple[bool, Receive]
     if scope["method"] != "POST":
         return False, receive
     if not _EDIT_PATH.fullmatch(scope["path"]) or overload.is_bulk_request(scope):
-        return bool(_RELEASE_PATH.fullmatch(scope["path"])), receive
+        return any(each.fullmatch(scope["path"]) for each in (_RELEASE_PATH, _NAMED_UNDO_PATH)), receive
     body = await read_body(receive, overload.MAX_INTERACTIVE_BODY_BYTES, overload.API_BODY_TIMEOUT_S)
     unread: list[Message] = [{"type": "http.request", "body": body}]
 
@@ -48,6 +50,7 @@ class UrgentSlots:
             has_slot = (
                 counts[ranch_id] < overload.MAX_URGENT_EDITS_PER_RANCH
                 and counts.total() < overload.MAX_URGENT_EDITS
+                and not _NAMED_UNDO_PATH.fullmatch(scope["path"])  # It can also restore a long plan.
             )
         slot = Counter({ranch_id: int(has_slot)})
         counts += slot

@@ -10,6 +10,8 @@ from cuesta.domain.state import NO_HERD, EditDraft, PlanState
 from cuesta.domain.timelines import Patch, list_live_moves, list_pending_moves
 from cuesta.risk.warnings import Finding, MoveReference, Risk
 from cuesta.storage.collars.ear_tags import resolve_collars
+from cuesta.storage.connection.database import Database
+from cuesta.storage.connection.preemption import Priority
 from cuesta.storage.edits.edit_records import Edit, fetch_edit
 from cuesta.storage.errors import ConflictError, InvalidInputError
 from cuesta.storage.plans.change_records import (
@@ -131,6 +133,21 @@ async def undo_release(ranch: LockedRanch, submission: Submission) -> Outcome:
     return await _save_undo(
         ranch, submission, before, after, EditDraft(kind="undo", urgent=True), reverted_ids
     )
+
+
+async def fetch_undo_priority(database: Database, ranch_id: str, target_id: str) -> Priority:
+    """Return the priority for an undo of the edit or the change `target_id`.
+
+    That undo can revert a release, or save one again. It then has the priority of that operation.
+    """
+    query = """
+        SELECT kind FROM changes
+        WHERE ranch_id = $1 AND change_id IN ($2, (SELECT change_id FROM edits WHERE edit_id = $2))
+            AND (kind = 'release' OR kind = 'undo' AND strpos(patch::text, '"release_id"') > 0)
+    """
+    if rows := await database.fetch(query, ranch_id, target_id):
+        return "urgent_bulk" if rows[0]["kind"] == "release" else "urgent"
+    return "preemptible"
 
 
 async def protect_urgent_changes(ranch: LockedRanch, since_version: int, herd_id: str | None) -> None:
