@@ -281,3 +281,29 @@ async def test_a_truncated_json_export_is_no_result():
     ):
         with pytest.raises(UnavailableError, match="truncated"):
             await client.select_ranch("loma").export_proof(ProofSubject(herd_id="cows"))
+
+
+@pytest.mark.parametrize("status", [200, 302, 403, 404, 429])
+async def test_a_proxys_own_response_moves_a_write_to_the_next_url(status):
+    async with (
+        serve_responses(*[build_proxy_response(status)] * 2) as (proxy_url, _),
+        serve_responses(build_response(503), build_response(200)) as (url, _),
+    ):
+        attempts, _ = await send_write([proxy_url, url])
+    assert [attempt.status for attempt in attempts] == [status, 503, status, 200]
+
+
+async def test_a_request_that_the_proxy_of_every_url_refuses_fails_at_once():
+    async with (
+        serve_responses(build_proxy_response(404)) as (first_url, first_heads),
+        serve_responses(build_proxy_response(404)) as (second_url, second_heads),
+    ):
+        with pytest.raises(ApiError, match="404"):
+            await send_write([first_url, second_url])
+    assert len(first_heads) == len(second_heads) == 1
+
+
+async def test_a_write_is_repeated_after_a_proxys_rate_limit():
+    async with serve_responses(build_proxy_response(429), build_response(200)) as (url, _):
+        attempts, _ = await send_write(url)
+    assert [attempt.status for attempt in attempts] == [429, 200]

@@ -2,7 +2,8 @@
 
 Every write carries an ``Idempotency-Key``, so it can be repeated safely. A request that ends without a
 definite answer (no connection, a timeout, 502, 503, 504 or a proxy's own error) is repeated on the next base
-URL until the server answers or ``RetryPolicy.timeout_s`` elapses.
+URL until the server answers or ``RetryPolicy.timeout_s`` elapses. After a proxy's own refusal it is repeated
+until the proxy of every base URL has refused it.
 """
 
 import asyncio
@@ -113,6 +114,11 @@ class Attempt:
         return self.parse_problem().code != _NO_API_RESPONSE
 
     @property
+    def is_proxy_rejection(self) -> bool:
+        """Return whether a proxy, and not the API, sent a refusal, a redirect or a web page."""
+        return not (self.is_successful or self.is_indefinite or self.is_api_problem)
+
+    @property
     def refuses_earlier_attempts(self) -> bool:
         return self.parse_problem().code in _RECORDED_REFUSAL_CODES or (
             self.status in _RECORDED_REFUSAL_STATUSES and self.is_api_problem
@@ -192,6 +198,7 @@ class Transport:
         attempt_count = 0
         may_be_saved = False
         is_unsent = True
+        usable_urls = set(self._base_urls)
         timeout_s = self._retry.attempt_timeout_s
         if len(self._base_urls) > 1 and self._retry.failover_timeout_s < self._retry.timeout_s:
             timeout_s = min(timeout_s, self._retry.failover_timeout_s)
@@ -209,10 +216,13 @@ class Transport:
                 may_be_saved = not attempt.is_refusal or (
                     may_be_saved and not attempt.refuses_earlier_attempts
                 )
-            is_repeatable = attempt.is_indefinite or (
-                attempt.status == HTTPStatus.TOO_MANY_REQUESTS
-                and (may_be_saved or self._retry.wait_for_queue)
-            )
+            if attempt.status == HTTPStatus.TOO_MANY_REQUESTS:
+                is_repeatable = may_be_saved or self._retry.wait_for_queue or attempt.is_proxy_rejection
+            elif attempt.is_proxy_rejection:
+                usable_urls.discard(attempt.base_url)
+                is_repeatable = bool(usable_urls)
+            else:
+                is_repeatable = attempt.is_indefinite
             remaining_s = deadline - time.monotonic()
             if not is_repeatable or remaining_s <= 0:
                 raise (
@@ -234,7 +244,7 @@ class Transport:
         shortest_timeout_s = min(_CONNECT_TIMEOUT.total_seconds(), timeout_s)
         if attempt.status is None and attempt.finished_at - attempt.started_at >= shortest_timeout_s:
             self._url_backoff_deadlines[url_index] = attempt.finished_at + _UNRESPONSIVE_URL_BACKOFF_S
-        if attempt.is_indefinite:
+        if attempt.is_indefinite or attempt.is_proxy_rejection:
             self._url_index = self._select_next_url_index(url_index, has_response=attempt.status is not None)
         if self._on_attempt is not None:
             self._on_attempt(attempt)
