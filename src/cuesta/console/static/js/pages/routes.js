@@ -1,4 +1,4 @@
-// The routes of the tabbed pages. A route is { tab, view, layout?, role?, handlesMapTaps? }.
+// The routes of the tabbed pages. A route is { tab, view, layout?, role?, handlesMapTaps?, opensWithoutState? }.
 //
 // `view` names a module in views/ and its function that creates the view. `layout` divides a phone's screen
 // between the map and the panel: "editor" enlarges the map and "list" hides it. The first route is the default.
@@ -30,7 +30,13 @@ export const RANCH_ROUTES = {
   move: { tab: "herds", view: ["herds/move.js", "createMoveView"], ...EDITOR },
   history: { tab: "herds", view: ["herds/history.js", "createHistoryView"], ...LIST },
   plan: { tab: "herds", view: ["plan/plan.js", "createPlanView"], handlesMapTaps: true },
-  release: { tab: "herds", view: ["ranch/release.js", "createReleaseView"], ...LIST, role: "farmer" },
+  release: {
+    tab: "herds",
+    view: ["ranch/release.js", "createReleaseView"],
+    ...LIST,
+    role: "farmer",
+    opensWithoutState: true,
+  },
   animals: { tab: "animals", view: ["animals/animals.js", "createAnimalsView"] },
   animal: { tab: "animals", view: ["animals/animal.js", "createAnimalView"] },
   "animal-history": { tab: "animals", view: ["animals/history.js", "createAnimalHistoryView"], ...LIST },

@@ -63,8 +63,8 @@ export class TabbedPage {
     if (this.#pageController.signal.aborted) return; // A view's module can arrive after the page has closed.
     const { store, map } = this.#context;
     patchChildren(this.#header, this.#options.renderHeader(this.#context));
-    if (!store.state) return;
-    map.showState(store.state);
+    if (store.state) map.showState(store.state);
+    else if (!this.#target?.opensWithoutState) return;
     if (this.#target?.createView) this.#view ??= this.#openView();
     this.#view?.update?.();
   }

@@ -28,11 +28,15 @@ export function createReleaseView(context) {
   const { api, store, buildLink, refreshData } = context;
   const progress = createStack();
   const explanation = createStack();
+  const details = createStack();
+  let stateBeforeRelease; // This is undefined until a release is saved, and null if no load preceded it.
 
   // No dry run precedes this request, so that neither a slow connection nor a colleague's change delays it.
   async function releaseRanch(_, saveOnce) {
     // With the key of an unanswered release that has since been undone, the server would save nothing.
     await saveOnce(api, { path: ["release"], body: {}, needsNewKey: true }, TITLE);
+    stateBeforeRelease = store.state;
+    update();
     await refreshData();
   }
 
@@ -44,17 +48,20 @@ export function createReleaseView(context) {
   delaySubmission(form);
 
   function update() {
-    const { herds, collars } = store.state;
-    const releasedHerds = herds.filter((herd) => herd.is_released);
-    const parameters = {
-      animals: formatAnimalCount(collars.length),
-      herds: formatNames(herds.map(({ id }) => id)),
-    };
-    progress.hidden = !releasedHerds.length;
-    patchChildren(progress, !progress.hidden && createProgress(context, releasedHerds));
+    const isStateOutdated = store.state === stateBeforeRelease;
+    const releasedHerds = store.state?.herds.filter((herd) => herd.is_released) ?? [];
+    const hasProgress = !isStateOutdated && releasedHerds.length > 0;
+    progress.hidden = !hasProgress && !isStateOutdated;
+    details.hidden = !hasProgress;
+    patchChildren(
+      progress,
+      isStateOutdated && createSavedNotice(),
+      hasProgress && createProgress(context, releasedHerds),
+    );
+    patchChildren(details, hasProgress && createDetails(context, releasedHerds));
     patchChildren(
       explanation,
-      createWarning(translate("No fence will hold {animals}: {herds}.", parameters)),
+      createWarning(describeEffect(store.state)),
       createParagraph(
         translate(
           "For a fire or a flood. Every fence is removed ahead of all other messages, and every plan is suspended. You can undo it afterwards.",
@@ -63,7 +70,23 @@ export function createReleaseView(context) {
     );
   }
 
-  return { element: createStack(createViewHeader(TITLE, buildLink("herds")), progress, form), update };
+  // Only content of a fixed height precedes the form.
+  const element = createStack(createViewHeader(TITLE, buildLink("herds")), progress, form, details);
+  return { element, update };
+}
+
+function describeEffect(state) {
+  if (!state) return translate("No fence will hold any animal of this ranch.");
+  return translate("No fence will hold {animals}: {herds}.", {
+    animals: formatAnimalCount(state.collars.length),
+    herds: formatNames(state.herds.map(({ id }) => id)),
+  });
+}
+
+function createSavedNotice() {
+  const detail = translate("It is not known yet which collars have confirmed it.");
+  const notice = createNotice("waiting", translate("The release is saved"), detail);
+  return createElement("div.gate", { role: "status" }, notice);
 }
 
 function createProgress(context, herds) {
@@ -72,6 +95,18 @@ function createProgress(context, herds) {
   const { tone, title, detail } = context.store.poller.isCurrent
     ? describeProgress(count, total)
     : UNKNOWN_STATUS;
+  return [
+    createElement(
+      "div.gate",
+      { role: "status" },
+      createNotice(tone, title, detail),
+      createBar({ good: count, empty: total - count }),
+    ),
+    createButton(translate("Undo the release"), () => reviewUndo(context)),
+  ];
+}
+
+function createDetails(context, herds) {
   const unconfirmed = herds.flatMap((herd) => herd.collars).filter((collar) => !collar.has_due_fence);
   const rows = herds.map((herd) =>
     createRow({
@@ -88,13 +123,6 @@ function createProgress(context, herds) {
     }),
   );
   return [
-    createElement(
-      "div.gate",
-      { role: "status" },
-      createNotice(tone, title, detail),
-      createBar({ good: count, empty: total - count }),
-    ),
-    createButton(translate("Undo the release"), () => reviewUndo(context)),
     createList(rows),
     unconfirmed.length > 0 &&
       createSection(translate("Not yet confirmed"), createAnimalList(context, unconfirmed)),
