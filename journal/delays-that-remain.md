@@ -6,10 +6,6 @@ Each was known from the design or from a loosened test. None breaks a promise, b
 acknowledgement was lost. No event, counter, log or statistic differs, so P7 needs the charge in both. `check` fails for the short RX1 delay that causes this. The SF12 case takes
 361 minutes against the former limit of 300, and stays an expected failure. Exempting the gateways that ChirpStack cannot prefer changed nothing, and was dropped.
 
-**The Things Stack without enforcement, ids or a right clock.** A sent event that seems to precede its write is this item's in one history, and a second owner's in the other,
-which leaves this item queued. Seeds 7327, 8757 and 9130 of the downlink simulation therefore still need a fourth hour. `check` fails for the missing enforcement, and for a filter
-without the ids.
-
 **A rollback during small reports.** A protocol 2 collar that has lost two announcements and failed a checksum sends the same reports. Taking it for rolled back would
 [drop its handover](firmware-rollback.md), which P8 forbids. A release has no handover, and does not wait.
 

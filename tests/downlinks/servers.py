@@ -72,7 +72,7 @@ class _Server:
 class TtsServer(_Server):
     def __init__(self, world):
         super().__init__(world)
-        self.returns_ids = world.stream.random() < 0.7  # A webhook filter of release 0.2.0 omits the ids.
+        self._returns_ids = world.stream.random() < 0.7  # A webhook filter of release 0.2.0 omits the ids.
         self._open_uplinks = {}
 
     def open_windows(self, uplink):
@@ -119,7 +119,7 @@ class TtsServer(_Server):
         if self._network.draw_fault("full gateway"):
             return
         item = queue.pop(0)
-        fields = {"port": item.port, "downlink_id": item.downlink_id if self.returns_ids else None}
+        fields = {"port": item.port, "downlink_id": item.downlink_id if self._returns_ids else None}
         if item.port != OTHER_SERVICE_PORT and self._network.draw_fault("transmission"):
             event = DownlinkFailed(
                 dev_eui, self.get_timestamp(), "transmission", FailureKind.GATEWAY, **fields

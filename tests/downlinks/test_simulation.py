@@ -20,6 +20,11 @@ def test_the_servers_frames_are_charged_although_webhooks_are_lost_and_owners_cr
     } == {}
 
 
+@pytest.mark.parametrize("seed", [3488, 7327, 8757, 9130])
+def test_collars_converge_although_each_sent_event_seems_to_precede_its_write(seed):
+    assert World(seed).run().violations == []
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_seed_replays_exactly(seed):
     first, second = World(seed).run(), World(seed).run()

@@ -7,7 +7,6 @@ from contextlib import ExitStack
 from random import Random
 from unittest.mock import patch
 
-from cuesta.domain.report_order import MAX_WEBHOOK_LATENCY_S
 from cuesta.lorawan.airtime import compute_downlink_airtime_s
 from cuesta.lorawan.events import Reception, Uplink
 from cuesta.lorawan.multicast import MulticastFrame
@@ -162,7 +161,7 @@ class World:
             await asyncio.sleep(self.stream.expovariate(1 / 12))
             await self.stream.choice(actions)()
         self.network.is_healthy = True
-        for _ in range(self._get_recovery_timeout_s() // 60):
+        for _ in range(_MAX_RECOVERY_S // 60):
             await asyncio.sleep(60)
             if self._has_converged():
                 break
@@ -171,20 +170,6 @@ class World:
             task.cancel()
         for node in self._nodes:
             await node.crash()
-
-    def _get_recovery_timeout_s(self):
-        """Allow one more hour where no reservation can be released, so that an hour has about 10 fragments.
-
-        A sent event without an id, from a clock that is slightly behind, seems to precede its write. It can
-        then be that of an earlier item (journal/downlink-state-machine.md).
-        """
-        keeps_reservations = (
-            self.settings.network_server == "tts"
-            and self.settings.must_enforce_duty_cycle
-            and not self.server.returns_ids
-            and -MAX_WEBHOOK_LATENCY_S < self.server.clock_offset_s < 0
-        )
-        return _MAX_RECOVERY_S + 3600 * keeps_reservations
 
     def _has_converged(self):
         return all(collar.flash.active.version == self.store.revision for collar in self._collars.values())

@@ -66,16 +66,20 @@ class ServerEvents:
             queue.may_hold_unknown_item |= follows_unreported or not is_written
         if reservation and reservation.transmissions and elapsed_s < SENT_EVENT_TIMEOUT_S:
             transmissions = [self._locate_reserved_frame(downlink, reservation, event)]
-            is_reserved = is_written or not reservation.covers_later_uplinks
+            is_reserved = True
+            may_be_queued = reservation.covers_later_uplinks and not is_written
         else:
+            may_be_queued = False
             transmissions = self._locate_unreserved_frame(collar, event, downlink.payload_bytes, now)
             is_reserved = bool(transmissions and reservation and reservation.covers_later_uplinks)
         if self._settings.must_enforce_duty_cycle and transmissions and not event.gateway_id:
             # A prediction cannot keep a legal limit, and only the latest uplink's routes are known.
             is_reserved &= 0 <= event.sent_at - collar.uplink_timestamp < SENT_EVENT_TIMEOUT_S
             transmissions += self._list_other_routes(collar, transmissions[0], downlink.payload_bytes)
+        if is_reserved and may_be_queued:
+            self._tracker.verify_departure(downlink)
         is_charged = downlink.apply_signal(
-            Signal.SENT if is_reserved else Signal.SENT_UNRESERVED, transmissions
+            Signal.SENT if is_reserved and not may_be_queued else Signal.SENT_UNRESERVED, transmissions
         )
         if is_charged and transmissions and self._other_downlinks:
             self._other_downlinks.record_own_frame(event.dev_eui, transmissions[0], downlink.payload_bytes)

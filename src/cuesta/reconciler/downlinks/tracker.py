@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from msgspec import Struct, structs
 
+from cuesta.domain.report_order import MAX_WEBHOOK_LATENCY_S
 from cuesta.lorawan.events import QueueUpdate
 from cuesta.lorawan.multicast import MulticastFrame
 from cuesta.protocol.fragment import PORT
@@ -30,6 +31,8 @@ HISTORY_LENGTH = 8
 _IDLE_HISTORY_LENGTH = 3  # Most collars are idle, so this one decides the memory.
 _PERSISTENT_FAILURE_COUNT = 3  # A rejoin, or a MAC command that the collar answers, costs only one item.
 _MAX_UNSENT_COUNT = 8  # Each further unsent item counts as a downlink that the collar did not hear.
+# A collar's uplinks are at least 10 s apart, and an uplink can precede the time that the backend gives it.
+_MIN_UPLINK_INTERVAL_S = 10.0 - MAX_WEBHOOK_LATENCY_S
 _UNACCEPTED_STATES = DownlinkState.REFUSED, DownlinkState.REJECTED
 
 
@@ -46,6 +49,8 @@ class DownlinkQueue(Struct, gc=False):
     # These items are for the uplink with `advance_frame_counter`, which has not come yet.
     advance_items: tuple[Downlink, ...] = ()
     advance_frame_counter: int = 0
+    # The sent event of this downlink can be another item's, so its reservation awaits a listing of the queue.
+    unverified: tuple[Downlink, Reservation] | None = None
 
     @property
     def is_rejected(self) -> bool:
@@ -91,6 +96,14 @@ class DownlinkQueue(Struct, gc=False):
         items = [each for each in self.advance_items if each.state is not DownlinkState.CANCELLED]
         self.advance_items = ()
         return items
+
+    def settle_unverified(self, signal: Signal, now: float) -> None:
+        """`signal` is that of a listing."""
+        if self.unverified and signal is not Signal.WRITE_STARTED:
+            (downlink, reservation), self.unverified = self.unverified, None
+            is_prompt = downlink.accepted_at <= now < downlink.decided_at + _MIN_UPLINK_INTERVAL_S
+            if is_prompt and signal is Signal.WRITE_ACCEPTED:
+                reservation.release_capacity()
 
     def find_downlink(self, downlink_id: int) -> Downlink | None:
         return next((each for each in reversed(self.downlinks) if each.downlink_id == downlink_id), None)
@@ -189,6 +202,12 @@ class DownlinkTracker:
             queue.needs_removal = True
             self.wakeups.append(Wakeup(queue_key))
 
+    def verify_departure(self, downlink: Downlink) -> None:
+        """List the queue. If it is empty before the next uplink, release the reservation of `downlink`."""
+        if downlink.reservation:
+            self.get_queue(downlink.queue_key).unverified = downlink, downlink.reservation
+            self.wakeups.append(Wakeup(downlink.queue_key))
+
     def cancel_unwritten(self) -> None:
         for _, _, downlink in self._timeouts:
             self.cancel_downlink(downlink, "the node has reloaded or handed over the ranch")
@@ -226,7 +245,7 @@ class DownlinkTracker:
                 is_paid = not downlink.reservation or downlink.reservation.is_paid
                 unpaid = None if is_paid else downlink.reservation
                 return Write(queue_key, downlink.downlink_id, downlink.request, unpaid)
-        if queue.needs_removal and not self._may_await_acknowledgement(queue, now):
+        if queue.unverified or (queue.needs_removal and not self._may_await_acknowledgement(queue, now)):
             return Write(queue_key, 0, QueueUpdate(queue.address, PORT, None))
         return None
 
@@ -242,6 +261,7 @@ class DownlinkTracker:
         """Record the start, the result or the withdrawal of `write`."""
         queue = self.get_queue(write.queue_key)
         if write.request.payload is None:
+            queue.settle_unverified(signal, now)
             if signal is Signal.WRITE_ACCEPTED:
                 queue.needs_removal = queue.may_hold_unknown_item = False
                 for earlier in queue.downlinks:
