@@ -17,6 +17,7 @@ from pydantic import ValidationError
 from cuesta.cli.common.errors import EXIT_BAD_INPUT, EXIT_FAILURE, CommandError
 from cuesta.cli.common.logins import Login, find_login, read_cluster_login
 from cuesta.cli.common.output import JsonOption, print_json, print_table, print_warning
+from cuesta.cli.common.signatures import set_signature
 from cuesta.cli.common.time_zones import RanchTimeZone
 from cuesta.client.api import CuestaClient
 from cuesta.client.ranch import RanchClient
@@ -165,11 +166,7 @@ def api_command(function: Callable[..., Awaitable[None]]) -> Callable[..., None]
         except (InvalidArgumentError, DecodeError) as error:
             raise CommandError(str(error)) from None
 
-    parameters = [*own, *shared.values()]
-    run_command.__doc__ = function.__doc__
-    run_command.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}
-    run_command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
-    return run_command
+    return set_signature(run_command, function.__doc__, [*own, *shared.values()])
 
 
 def _create_option(name: str, metavar: str, description: str) -> Any:
