@@ -7,8 +7,10 @@ import random
 
 import pytest
 
+from cuesta.client.api import CuestaClient
 from cuesta.schema.collars import CollarUpdate
 from cuesta.schema.features import Feature, FeatureRequest
+from tests.reproductions.support.http_proxy import Proxy
 from tests.support.api import EAST_PADDOCK, WEST_PADDOCK, expect_refusal
 from tests.support.paddock_files import make_geojson, read_input
 from tests.support.shapes import make_polygon, make_rectangle, make_star
@@ -131,3 +133,18 @@ async def test_the_status_export_keeps_a_formula_as_text(ranch):
     rows = list(csv.DictReader(io.StringIO((await ranch.client.export_status()).decode("utf-8-sig"))))
     assert [row["status"] for row in rows] == ["synced", "pending", "pending"]
     assert (rows[0]["animal_id"], rows[0]["latitude"]) == ("'=1+1", "-43.5")
+
+
+@pytest.mark.parametrize("file_format", ["csv", "kml", "geojson"])
+async def test_an_export_that_a_proxy_truncated_is_requested_again(ranch, file_format):
+    def export_file(client):
+        return (
+            client.export_status() if file_format == "csv" else client.export_features("paddock", file_format)
+        )
+
+    actions = iter(["truncate_response", "forward"])
+    with Proxy(ranch.server.url, lambda *_: next(actions)) as proxy:
+        async with CuestaClient(proxy.url, ranch.token) as client:
+            content = await export_file(client.select_ranch(ranch.id))
+        proxy.shutdown()
+    assert content == await export_file(ranch.client)

@@ -29,6 +29,7 @@ UNTRANSLATED_LITERALS = {
     "Retry-After",
     "Idempotency-Key",
     "Current-Token",
+    "File-Size",
     "Attempt-Time",
     "Bearer ",
     "GeoJSON",

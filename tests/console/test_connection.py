@@ -1,5 +1,8 @@
 """The console on a connection that fails, hangs or loses responses."""
 
+import re
+
+import pytest
 from playwright.sync_api import expect
 
 from tests.support.browser import (
@@ -127,3 +130,36 @@ def test_location_that_arrives_after_its_page_has_closed_raises_no_error(ranch, 
     desktop.goto(f"{ranch.console_url}#token={ranch.admin_token}")
     expect(desktop.get_by_role("heading", name="Cooperative")).to_be_visible()
     assert desktop.evaluate("onPosition({ coords: { latitude: 40.2, longitude: -4.5 } })") is None
+
+
+def truncate_response(route):
+    response = route.fetch()
+    headers = {name: value for name, value in response.headers.items() if name != "content-length"}
+    route.fulfill(headers=headers, body=response.body()[:-10])
+
+
+def replace_response(route):
+    route.fulfill(content_type="text/html", body="<html>proxy</html>")
+
+
+@pytest.mark.parametrize(
+    ("button_name", "handle_route"),
+    [
+        ("CSV", truncate_response),
+        ("CSV", replace_response),
+        ("Printable proof", truncate_response),
+        ("Signed proof", truncate_response),
+    ],
+)
+def test_download_that_a_proxy_damaged_is_not_saved(ranch, desktop, button_name, handle_route):
+    downloads = []
+    desktop.on("download", lambda download: downloads.append(download))
+    desktop.route(re.compile(r"/v1/.*/(exports|proof)"), handle_route)
+    ranch.sign_in(desktop)
+    follow_link(desktop, "Animals")
+    if button_name != "CSV":
+        follow_link(desktop, "Bella", "History and proof")
+        desktop.get_by_text("Download a proof").click()
+    click_button(desktop, button_name)
+    expect(desktop.get_by_role("dialog")).to_contain_text("The download failed")
+    assert downloads == []

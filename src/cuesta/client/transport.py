@@ -41,7 +41,7 @@ _RECORDED_REFUSAL_STATUSES = {
 }
 _RECORDED_REFUSAL_CODES = {"queue_full", "too_many_edits"}
 _NO_API_RESPONSE = "no_api_response"
-_INVALID_JSON = "the response is truncated, or not an answer of the API"
+_INVALID_BODY = "the response is truncated, or not an answer of the API"
 _INITIAL_BACKOFF_S = 0.1
 _MAX_BACKOFF_DOUBLINGS = 5
 # A partitioned host drops packets silently; fail over long before the request timeout.
@@ -93,7 +93,7 @@ class Attempt:
         """Return whether the request may or may not have taken effect, so that it should be repeated."""
         return (
             self.status in _INDEFINITE_STATUSES
-            or self.error == _INVALID_JSON
+            or self.error == _INVALID_BODY
             or (self.is_server_error and not self.is_api_problem)
         )
 
@@ -289,24 +289,28 @@ class Transport:
             request, base_url, started_at, time.monotonic(), response.status, body, retry_after_s
         )
         if attempt.is_successful and (
-            cause := _find_body_error(attempt, response.get_header("Content-Type"))
+            cause := _find_body_error(
+                attempt, response.get_header("Content-Type"), response.get_header("File-Size")
+            )
         ):
             return replace(attempt, error=cause)
         return attempt
 
 
-def _find_body_error(attempt: Attempt, content_type: str | None) -> str | None:
+def _find_body_error(attempt: Attempt, content_type: str | None, file_size: str | None) -> str | None:
     """A proxy can replace a response, or truncate one whose end it marks by closing the connection."""
     request = attempt.request
     content_type = (content_type or "").lower()
     if content_type.startswith("text/html"):
         return "the response is a web page, not an answer of the API"
+    if file_size and file_size.isdecimal() and len(attempt.body) < int(file_size):
+        return _INVALID_BODY
     expects_json = request.expects_json or request.method != "GET" or "json" in content_type
     if expects_json and attempt.status != HTTPStatus.NO_CONTENT:
         try:
             msgspec.json.decode(attempt.body, type=msgspec.Raw)
         except msgspec.DecodeError:
-            return _INVALID_JSON
+            return _INVALID_BODY
     return None
 
 

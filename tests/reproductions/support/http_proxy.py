@@ -7,14 +7,14 @@ import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import urlsplit
 
-FORWARDED_HEADERS = ("content-type", "content-encoding", "retry-after")
+FORWARDED_HEADERS = ("content-type", "content-encoding", "retry-after", "file-size")
 
 
 class ProxyHandler(BaseHTTPRequestHandler):
     """Follows `server.select_action(method, path, headers)`.
 
-    An action is "forward", "drop_request", "drop_response" or the replacement (status, headers,
-    is_forwarded), with which the upstream gets the request only if `is_forwarded` is true.
+    An action is "forward", "drop_request", "drop_response", "truncate_response" or the replacement
+    (status, headers, is_forwarded), with which the upstream gets the request only if `is_forwarded` is true.
     """
 
     protocol_version = "HTTP/1.1"
@@ -37,7 +37,9 @@ class ProxyHandler(BaseHTTPRequestHandler):
         if action in ("drop_request", "drop_response"):
             self.close_connection = True
             return self.connection.shutdown(socket.SHUT_RDWR)
-        if action == "forward":
+        if action == "truncate_response":
+            content = content[: len(content) // 2]
+        if isinstance(action, str):
             headers = [
                 (name, value) for name, value in response.getheaders() if name.lower() in FORWARDED_HEADERS
             ]

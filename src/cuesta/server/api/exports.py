@@ -10,6 +10,7 @@ from cuesta.schema.base import RanchId
 from cuesta.schema.features import COLLECTION_PATHS, ExportFormat
 from cuesta.server.api.collar_views import convert_collar
 from cuesta.server.api.context import Context
+from cuesta.server.api.downloads import build_download
 from cuesta.server.api.route_class import create_router
 from cuesta.storage.collars import collar_states
 from cuesta.storage.ranches import features
@@ -50,7 +51,7 @@ def _add_map_route(collection: str, kinds: Sequence[str]) -> None:
         records = await features.list_features(context.database, ranch_id, kinds)
         encode_features, media_type = _MAP_EXPORTERS[file_format]
         content = await asyncio.to_thread(encode_features, records)
-        return _build_download(content, media_type, f"{ranch_id}-{collection}.{file_format}")
+        return build_download(content, media_type, f"{ranch_id}-{collection}.{file_format}")
 
 
 _add_map_route("map", list(COLLECTION_PATHS))
@@ -63,15 +64,10 @@ async def export_status(context: Context, ranch_id: RanchId) -> Response:
     async with context.read_ranch(ranch_id) as ranch:
         records = await collar_states.list_collars(ranch, limit=_ALL_ROWS)
     content = await asyncio.to_thread(export_csv, _STATUS_COLUMNS, map(_build_status_row, records))
-    return _build_download(content, "text/csv", f"{ranch_id}-status.csv")
+    return build_download(content, "text/csv", f"{ranch_id}-status.csv")
 
 
 def _build_status_row(record: collar_states.Collar) -> Sequence[object]:
     values = convert_collar(record).model_dump(mode="json")
     values |= values["position"] or {}
     return [values.get(column) for column in _STATUS_COLUMNS]
-
-
-def _build_download(content: bytes, media_type: str, filename: str) -> Response:
-    headers = {"Content-Disposition": f'attachment; filename="{filename}"'}
-    return Response(content, headers=headers, media_type=media_type)

@@ -26,6 +26,7 @@ from cuesta.schema.proof import Proof, ProofSubject, PublicKeys
 from cuesta.server.api.context import ApiContext, Context
 from cuesta.server.api.local_times import localize_time
 from cuesta.server.api.problems import ProblemError
+from cuesta.server.api.downloads import build_download
 from cuesta.server.api.proof_views import build_statement
 from cuesta.server.api.route_class import RANCH_PATH, create_router
 from cuesta.storage.collars.history import find_periods
@@ -142,7 +143,7 @@ async def get_proof(context: Context, ranch_id: RanchId, subject: Subject) -> Re
     """Return the signed proof of an edit, or of a collar, an animal or a herd at a time or over a period."""
     async with context.proof_slots.acquire_node_slot():
         proof = await _build_proof(context, ranch_id, subject)
-        return Response(await asyncio.to_thread(proof.model_dump_json), media_type="application/json")
+        return build_download(await asyncio.to_thread(proof.model_dump_json), "application/json")
 
 
 @router.get(f"{RANCH_PATH}/proof.html", response_class=HTMLResponse, dependencies=[Depends(_hold_ranch_slot)])
@@ -151,11 +152,11 @@ async def get_proof_page(
     ranch_id: RanchId,
     subject: Subject,
     language: Annotated[Language, Depends(_select_language)],
-) -> HTMLResponse:
+) -> Response:
     """Return the same proof as a printable page."""
     async with context.proof_slots.acquire_node_slot():
         proof = await _build_proof(context, ranch_id, subject)
-        return HTMLResponse(await asyncio.to_thread(render_page, proof, language))
+        return build_download(await asyncio.to_thread(render_page, proof, language), "text/html")
 
 
 @router.get("/proof-key")

@@ -74,7 +74,8 @@ export class ApiClient {
   }
 
   async downloadFile(path, filename, query) {
-    const href = URL.createObjectURL(await this.#requestBlob("GET", path, { query }));
+    const blob = await this.#request("GET", path, { query }, (response) => readDownload(response, filename));
+    const href = URL.createObjectURL(blob);
     Object.assign(document.createElement("a"), { href, download: filename }).click();
     setTimeout(() => URL.revokeObjectURL(href), REQUEST_TIMEOUT_MS);
   }
@@ -82,10 +83,6 @@ export class ApiClient {
   async #requestJson(method, path, options) {
     const text = await this.#request(method, path, options, (response) => response.text());
     return text ? JSON.parse(text) : null;
-  }
-
-  #requestBlob(method, path, options) {
-    return this.#request(method, path, options, (response) => response.blob());
   }
 
   async #request(method, path, { query = {}, body, headers, signal, timeoutMs }, readBody) {
@@ -111,6 +108,13 @@ export class ApiClient {
     if (error.status === 403) this.#credentials.onForbidden?.();
     throw error;
   }
+}
+
+/** A proxy can truncate a file, or replace it with a web page. */
+async function readDownload(response, filename) {
+  const blob = await response.blob();
+  const isReplaced = blob.type.startsWith("text/html") && !filename.endsWith(".html");
+  return isReplaced || blob.size < Number(response.headers.get("File-Size")) ? throwNetworkError() : blob;
 }
 
 function throwNetworkError() {
