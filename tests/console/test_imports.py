@@ -1,5 +1,6 @@
 """File imports in the console."""
 
+import os
 import random
 import re
 
@@ -103,3 +104,29 @@ def test_import_is_repeated_after_a_lost_response(ranch, desktop):
     desktop.route(re.compile("expected_changes"), drop_response, times=1)
     click_button(desktop, "Save 1 shape")
     expect(desktop.get_by_role("link", name="Flat")).to_have_count(1)
+
+
+def write_map_file(path, paddock_name, modified_at):
+    geometry = make_polygon(make_rectangle(0, 700, 400, 900), origin=ORIGIN)
+    path.write_bytes(make_geojson({paddock_name: geometry}))
+    os.utime(path, (modified_at, modified_at))
+
+
+def test_import_saves_the_previewed_content_of_a_file_that_changes_on_disk(ranch, desktop, tmp_path):
+    path = tmp_path / "farm.geojson"
+    ranch.sign_in(desktop)
+    follow_link(desktop, "Paddocks", "Import file")
+    write_map_file(path, "Selected", 1_000)
+    desktop.locator("[type=file]").set_input_files(path)
+    click_button(desktop, "Preview")
+    click_button(desktop, "Other file")
+    write_map_file(path, "Previewed", 2_000)
+    click_button(desktop, "Preview")
+    expect(desktop.get_by_text("Choose it again")).to_be_visible()
+
+    desktop.locator("[type=file]").set_input_files(path)
+    click_button(desktop, "Preview")
+    expect(desktop.get_by_label("Import Previewed")).to_be_visible()
+    write_map_file(path, "Unreviewed", 3_000)
+    click_button(desktop, "Save 1 shape")
+    expect(desktop.get_by_role("link", name="Previewed")).to_be_visible()

@@ -121,20 +121,43 @@ def test_herd_history_does_not_call_a_postponed_move_dropped(ranch, desktop):
     ranch.call_api("PUT", "/herds/cows/plan", moves=[postponed])
     ranch.sign_in(desktop)
     follow_link(desktop, "cows", "History and proof")
-    assert_text_absent(desktop.locator(".list", has_text="At a new time: Hill"), "Dropped")
+    assert_text_absent(desktop.locator(".list", has_text="At a new time: Hill"), "No longer planned")
 
 
-def test_plan_lists_each_move_once_after_a_lost_response(ranch, desktop):
+def test_herd_history_says_how_many_animals_lose_a_move(ranch, desktop):
+    plan_move(ranch)
+    ranch.move_herd("bulls", "River")
+    ranch.call_api("POST", "/herds/bulls/collars", dev_euis=[ranch.dev_euis["Bella"]])
+    ranch.sign_in(desktop)
+    follow_link(desktop, "cows", "History and proof")
+    row = desktop.locator(".row", has_text="Animals changed herd")
+    assert "No longer planned for 1 animal: Hill" in row.text_content()
+
+
+def get_skipped_madrid_time():
+    """Summer time next starts on the last Sunday of March, when 02:00 becomes 03:00."""
+    days = (get_dawn(offset) for offset in itertools.count(2))
+    return next(day for day in days if day.month == 3 and day.day >= 25 and day.isoweekday() == 7).replace(
+        hour=2
+    )
+
+
+@pytest.mark.parametrize("is_time_skipped", [False, True])
+def test_plan_lists_each_move_once_after_a_lost_response(ranch, desktop, is_time_skipped):
     def drop_response(route):
         route.fetch()
         route.abort()
 
+    local_time = get_dawn(2)
+    if is_time_skipped:
+        ranch.call_api("PUT", "", time_zone="Europe/Madrid")
+        local_time = get_skipped_madrid_time()
     ranch.move_herd("cows", "Home")
     ranch.sign_in(desktop)
     follow_link(desktop, "cows", "Plan moves")
     click_button(desktop, "Add a rotation")
     click_button(desktop, "Hill")
-    desktop.get_by_label("First move").fill(f"{get_dawn(2):%Y-%m-%dT%H:%M}")
+    desktop.get_by_label("First move").fill(f"{local_time:%Y-%m-%dT%H:%M}")
     click_button(desktop, "Review plan")
     desktop.route(re.compile(r"/plan\?expected_changes"), drop_response)
     with desktop.expect_event("requestfailed", lambda request: request.method == "PUT"):

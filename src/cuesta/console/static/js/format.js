@@ -65,6 +65,15 @@ export function convertToLocalTime(timestamp, ranch) {
   return formatInstant(timestamp, ranch, { dateStyle: "short", timeStyle: "short" }, "sv").replace(" ", "T");
 }
 
+/** A local time that a clock change skips is read with the offset from before the change. */
+export function isLocalTimeOf(localTime, timestamp, ranch) {
+  const timeMs = Date.parse(timestamp);
+  const getShiftMs = (instantMs) =>
+    Date.parse(`${convertToLocalTime(instantMs, ranch)}Z`) - Date.parse(`${localTime}Z`);
+  const shiftMs = getShiftMs(timeMs);
+  return shiftMs === 0 || (shiftMs > 0 && getShiftMs(timeMs - shiftMs) === -shiftMs);
+}
+
 /** Add calendar days, which keeps the time of day across a change to or from summer time. */
 export function addDays(localTime, dayCount) {
   return new Date(Date.parse(`${localTime}Z`) + dayCount * 86_400_000).toISOString().slice(0, 16);

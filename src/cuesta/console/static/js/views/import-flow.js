@@ -51,8 +51,14 @@ export function createImportView(context, definition) {
   const step = createStack(fileForm);
   let answers = {};
 
-  function readFile(formData) {
-    return showPreview(formData.get("file"), { ...buildQuery(formData), ...answers });
+  /** A browser cannot read a file that has changed since it was chosen, so every request sends one copy. */
+  async function readFile(formData) {
+    const file = formData.get("file");
+    const content = await file.arrayBuffer().catch(() => {
+      fileForm.elements.file.value = "";
+      throw new Error(translate("The file has changed or cannot be read. Choose it again."));
+    });
+    return showPreview(new Blob([content]), { ...buildQuery(formData), ...answers });
   }
 
   /** Add the fields that answer a refusal to the current form. */

@@ -10,7 +10,7 @@ import {
   createViewHeader,
 } from "../../components.js";
 import { patchChildren } from "../../dom.js";
-import { formatNames, joinDetails } from "../../format.js";
+import { formatAnimalCount, formatNames, joinDetails } from "../../format.js";
 import { translate } from "../../i18n.js";
 import { classifyMoves, describeAnimals, describeFenceChange } from "../../operations/change-summary.js";
 import { describeAuthor, getChangeName, getFenceName } from "../../status.js";
@@ -60,8 +60,19 @@ export function createHistoryView(context, herdId) {
   };
 }
 
+function listNames(moves) {
+  return { names: formatNames(moves.map(getFenceName)) };
+}
+
+/** An animal that is penned, or joins or leaves the herd, gains or loses moves that the herd keeps. */
+function listMoveGroups(moves) {
+  return Array.from(Map.groupBy(moves, (move) => move.collar_count), ([collarCount, group]) => ({
+    animals: formatAnimalCount(collarCount),
+    ...listNames(group),
+  }));
+}
+
 function createChangeRow(store, change) {
-  const listNames = (moves) => ({ names: formatNames(moves.map(getFenceName)) });
   const selectOwn = (entries) => entries.filter((entry) => entry.herd_id === change.herd_id);
   const { added, rescheduled, dropped } = classifyMoves({
     added_moves: selectOwn(change.added_moves),
@@ -73,12 +84,11 @@ function createChangeRow(store, change) {
       ...selectOwn(change.fences).map((each) =>
         joinDetails(describeFenceChange(each), describeAnimals(store, each.dev_euis)),
       ),
-      added.length && translate("Planned: {names}", listNames(added)),
+      ...listMoveGroups(added).map((group) => translate("Planned for {animals}: {names}", group)),
       rescheduled.length && translate("At a new time: {names}", listNames(rescheduled)),
-      dropped.length &&
-        (change.kind === "release"
-          ? translate("Suspended: {names}", listNames(dropped))
-          : translate("Dropped: {names}", listNames(dropped))),
+      ...(change.kind === "release"
+        ? [dropped.length && translate("Suspended: {names}", listNames(dropped))]
+        : listMoveGroups(dropped).map((group) => translate("No longer planned for {animals}: {names}", group))),
       describeAuthor(change, store.state.ranch),
     ],
   });

@@ -1,7 +1,7 @@
 // A herd's plan while the user edits it. A move is { localTime, fence, source, saved? }: `fence` is shown,
 // `source` names the fence in a request, and `saved` is the edit that the move came from.
 
-import { addDays, convertToLocalTime, getNextDawn } from "../../format.js";
+import { addDays, convertToLocalTime, getNextDawn, isLocalTimeOf } from "../../format.js";
 
 export class PlanDraft {
   moves = [];
@@ -35,7 +35,7 @@ export class PlanDraft {
     const newMoves = edits.filter((edit) => !matchedEdits.has(edit)).map(convertEdit);
     // The draft's own moves arrive as new ones if it was saved and the response was lost.
     const isSaved = ({ localTime, fence }) =>
-      newMoves.some((move) => move.localTime === localTime && move.fence.paddock_name === fence.paddock_name);
+      newMoves.some(({ saved }) => this.#isTimeOf(localTime, saved) && saved.paddock_name === fence.paddock_name);
     const followMove = (move) => {
       if (!move.saved) return isSaved(move) ? [] : move;
       const edit = successors.get(move.saved.id);
@@ -48,7 +48,7 @@ export class PlanDraft {
   }
 
   isUnchanged(move) {
-    return Boolean(move.saved) && move.localTime === this.#getLocalTime(move.saved);
+    return Boolean(move.saved) && this.#isTimeOf(move.localTime, move.saved);
   }
 
   /** Return the time at which the plan's rhythm would continue. */
@@ -95,6 +95,10 @@ export class PlanDraft {
 
   #setMoves(moves) {
     this.moves = sortMoves(moves);
+  }
+
+  #isTimeOf(localTime, edit) {
+    return isLocalTimeOf(localTime, edit.activate_at, this.#ranch);
   }
 
   #getLocalTime(edit) {
