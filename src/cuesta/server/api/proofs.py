@@ -24,9 +24,9 @@ from cuesta.schema.features import FeatureKind
 from cuesta.schema.notifications import Language
 from cuesta.schema.proof import Proof, ProofSubject, PublicKeys
 from cuesta.server.api.context import ApiContext, Context
+from cuesta.server.api.downloads import build_download
 from cuesta.server.api.local_times import localize_time
 from cuesta.server.api.problems import ProblemError
-from cuesta.server.api.downloads import build_download
 from cuesta.server.api.proof_views import build_statement
 from cuesta.server.api.route_class import RANCH_PATH, create_router
 from cuesta.storage.collars.history import find_periods
