@@ -31,15 +31,23 @@ that is refused for 3 to 6 s now makes the same comparison, and ends the refusal
 The resumed primary would also upload its own version of a segment over the archived one. An upload therefore no longer replaces a
 segment, unless another promotion has since taken the same timeline.
 
+## A snapshot while a standby was down
+
+In release 0.4.0 the absence of one standby ended the refusal for both, so a snapshot of that time had none. A developer's test then lost
+acknowledged rows. The primary now admits only the host of a standby whose Patroni answers and which does not stream.
+
 ## Cost and limits
 
-A standby reconnects up to 0.5 s later, or about 4 s if the other one does not answer.
-`pg_basebackup` from another database host is refused while both standbys stream.
+A standby reconnects up to 0.5 s later. If the other machine is silent, two or three probes of 3 s each time out first, and writes wait.
+A returning standby's first connection can be refused, and Patroni repeats it. `pg_basebackup` from another database host is refused.
 
-A snapshot that was taken while a standby was absent has no refusal in it. That is a second failure, as is a crash of the resumed
+A snapshot that was taken while a standby was admitted, as during its copy, still lets that standby overwrite its WAL. No rule on the
+primary can prevent that, because the state that admits a connection once admits it again after a rollback. It needs the check on the
+standby that the table rejects. Also unprotected are a rollback while no standby with the later WAL answers, and a crash of the resumed
 machine between the handover and the start of its copy.
 
 ## Tests
 
 `tests/cluster/test_memory_snapshot.py` imitates the snapshot: it starts the server from an old disk image, and lets Patroni adopt it
-without the check. It lost acknowledged rows before. No real hypervisor was tried.
+without the check. It lost acknowledged rows before. The snapshot during an admission is an expected failure there.
+No real hypervisor was tried.

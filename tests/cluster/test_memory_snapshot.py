@@ -5,12 +5,14 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.cluster.services import patroni
 from cuesta.cluster.tasks import wait_until
-from cuesta.deploy.probes import query_condition
+from cuesta.deploy.probes import query_condition, query_value
 from cuesta.deploy.programs import find_program
 from cuesta.deploy.recovery import replication_guard
-from tests.support.cluster import RowWriter, connect_database, restore_disk_image, take_disk_image
+from tests.reproductions.support.violations import assert_no_violations, mark_open_bug
+from tests.support.cluster import RowWriter, connect_database, find_roles, restore_disk_image, take_disk_image
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -42,22 +44,57 @@ async def test_standbys_reconnect_to_a_primary_that_was_not_rolled_back(store, m
         assert await store.database.find_primary() == index
 
 
-async def test_primary_that_resumes_from_a_snapshot_loses_no_commit(store, tmp_path, monkeypatch):
+async def resume_snapshot(node, image_directory):
     """As after a resumed snapshot, no start check runs, and Patroni finds a running primary with old data."""
-    node = store.database.nodes[await store.database.find_primary()]
     options = "-c hba_file=$directory/data/pg_hba.conf -c ident_file=/dev/null"
     start_server = f'cd / && "{await find_program("pg_ctl")}" start -D $directory/data -o "{options}"'
-    monkeypatch.setattr(patroni, "LAUNCH_SCRIPT", patroni.LAUNCH_SCRIPT.replace("cd /", start_server))
-    monkeypatch.setattr(patroni, "prepare_database_start", lambda *_: asyncio.sleep(0))
+    await restore_disk_image(node, image_directory)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(patroni, "LAUNCH_SCRIPT", patroni.LAUNCH_SCRIPT.replace("cd /", start_server))
+        patch.setattr(patroni, "prepare_database_start", lambda *_: asyncio.sleep(0))
+        await node.start()
+    await asyncio.sleep(OBSERVATION_TIME_S)
+
+
+@pytest.mark.parametrize("standby_state", ["streaming", "stopped until the snapshot", "stopped"])
+async def test_primary_that_resumes_from_a_snapshot_loses_no_commit(store, tmp_path, standby_state):
+    node, standby, _ = (store.database.nodes[index] for index in await find_roles(store.database))
     async with RowWriter(store.database) as writer:
+        if standby_state != "streaming":
+            await standby.kill()
+            await asyncio.sleep(4 * replication_guard.CHECK_INTERVAL_S)  # The guard notices the absence.
         await wait_until_guarded(node)
         await take_disk_image(node, tmp_path / "image")
+        if standby_state == "stopped until the snapshot":
+            await standby.start()
+            await store.database.wait_until_healthy()
         await writer.wait_for_commits()
-        await restore_disk_image(node, tmp_path / "image")
-        await node.start()
-        await asyncio.sleep(OBSERVATION_TIME_S)
+        await resume_snapshot(node, tmp_path / "image")
         assert not await writer.find_lost_rows()
         await writer.wait_for_commits()
+        await standby.start()
         await store.database.wait_until_healthy()
     query = f"SELECT array_agg(id) @> '{set(writer.acknowledged_at)}' FROM rows"
     await wait_until("the former primary has every row", lambda: query_condition(node.superuser_url, query))
+
+
+@mark_open_bug(depends_on_timing=True)
+async def test_snapshot_during_the_admission_of_a_standby_loses_no_commit(tmp_path):
+    """This test has its own cluster, because it leaves the standbys with mixed WAL."""
+    async with LocalCluster(ClusterConfig(tmp_path / "cluster", node_count=0)) as cluster:
+        node, standby, _ = (cluster.database.nodes[index] for index in await find_roles(cluster.database))
+        async with RowWriter(cluster.database) as writer:
+            await wait_until_guarded(node)
+            pid = await query_value(standby.superuser_url, "SELECT pid FROM pg_stat_wal_receiver")
+            [receiver] = (process for process in standby.list_processes() if process.pid == pid)
+            receiver.suspend()
+            query = f"SELECT NOT ({replication_guard.IS_REFUSING})"
+            await wait_until("the standby is admitted", lambda: query_condition(node.superuser_url, query))
+            await take_disk_image(node, tmp_path / "image")
+            receiver.resume()
+            await wait_until_guarded(node)
+            await cluster.database.wait_until_healthy()
+            await writer.wait_for_commits()
+            await resume_snapshot(node, tmp_path / "image")
+            lost_ids = await writer.find_lost_rows()
+    assert_no_violations([f"{len(lost_ids)} acknowledged rows are lost"] if lost_ids else [])

@@ -1,11 +1,12 @@
 """Keeps a primary that has resumed from a snapshot of its memory from overwriting its standbys' WAL.
 
 Such a machine runs no start check, and cannot tell that it was rolled back. Its connections do break, though.
-So while all standbys stream, the primary refuses further replication connections, and any snapshot has that
-state. It admits them again only after comparing the standbys' WAL with its own (journal/memory-snapshots.md).
+So the primary refuses replication connections from each standby that streams or is down, and a snapshot has
+that state. It admits one only after comparing the standbys' WAL with its own (journal/memory-snapshots.md).
 """
 
 import asyncio
+from itertools import compress
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -33,21 +34,21 @@ logger = structlog.get_logger()
 
 async def guard_replication_forever(client: Client, config: DatabaseStartConfig) -> None:
     path = Path(config.data_directory).with_name(RULES_FILE)
-    hosts = sorted({str(urlsplit(peer.superuser_url).hostname) for peer in config.peers.values()})
-    refusing_rules = "".join(f"host replication all {host}/32 reject\n" for host in hosts)
     is_loaded = False  # A previous process can have ended between writing the rules and their reload.
     while True:
         await asyncio.sleep(CHECK_INTERVAL_S)
-        status = await config.local_node.fetch_status(client)
-        if (status.get("role"), status.get("state")) != ("primary", "running"):
+        if not (status := await _fetch_primary_status(client, config)):
             continue
-        rules = refusing_rules if _list_streaming_names(config, status) == config.peers.keys() else ""
+        rules = await _build_rules(client, config, status)
         try:
-            if await asyncio.to_thread(path.read_text) != rules and (
-                rules or await _verify_standbys(client, config, status)
+            current_rules = set((await asyncio.to_thread(path.read_text)).splitlines(keepends=True))
+            if (
+                rules != current_rules
+                and (rules > current_rules or await _verify_standbys(client, config, status))
+                and await _fetch_primary_status(client, config)  # A probe's timeout can outlast a demotion.
             ):
                 is_loaded = False
-                await asyncio.to_thread(path.write_text, rules)
+                await asyncio.to_thread(path.write_text, "".join(sorted(rules)))
         except FileNotFoundError:
             continue  # An earlier release has started this server.
         except OSError as error:
@@ -55,6 +56,21 @@ async def guard_replication_forever(client: Client, config: DatabaseStartConfig)
         is_loaded = is_loaded or await query_condition(
             config.local_node.superuser_url, "SELECT pg_reload_conf()"
         )
+
+
+async def _fetch_primary_status(client: Client, config: DatabaseStartConfig) -> dict[str, Any]:
+    """Return this node's status, which is empty unless it is a running primary."""
+    status = await config.local_node.fetch_status(client)
+    return status if (status.get("role"), status.get("state")) == ("primary", "running") else {}
+
+
+async def _build_rules(client: Client, config: DatabaseStartConfig, status: dict[str, Any]) -> set[str]:
+    """Refuse each peer's host, unless a standby there answers and does not stream."""
+    hosts = {name: urlsplit(peer.superuser_url).hostname for name, peer in config.peers.items()}
+    names = hosts.keys() - _list_streaming_names(config, status)
+    statuses = await asyncio.gather(*(config.peers[name].fetch_status(client) for name in names))
+    admitted_hosts = {hosts[name] for name in compress(names, statuses)}
+    return {f"host replication all {host}/32 reject\n" for host in set(hosts.values()) - admitted_hosts}
 
 
 async def admit_standby_forever(client: Client, config: DatabaseStartConfig) -> None:
