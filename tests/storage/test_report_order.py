@@ -171,3 +171,19 @@ async def test_a_replay_from_before_the_first_fence_divides_no_escape(collar, se
     await collar.confirm_fence()
     await collar.send_reports("escaped")
     assert await collar.get_escape_state() == ("escaped", 1)
+
+
+@pytest.mark.parametrize("cause", ["invalid fix", "new fence", "storage loss"])
+async def test_a_replay_ends_no_escape_while_the_collar_enforces_nothing(collar, cause):
+    collar.session_id, collar.frame_counter = "second", 0
+    old_uplinks = await collar.send_reports(count=20)
+    await collar.send_reports("escaped", after_s=7200)
+    if cause == "new fence":
+        await collar.confirm_fence()
+    options = {"name": "no_fence", "version": 0} if cause == "storage loss" else {"name": "not_entered"}
+    await collar.send_reports(**options)
+    await collar.replay_uplinks(old_uplinks[2:3])
+    await collar.send_reports(**options)
+    assert await collar.get_escape_state() == ("escaped", 1)
+    await collar.send_reports()
+    assert await collar.get_escape_state() == ("contained", 1)

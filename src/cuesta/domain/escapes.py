@@ -149,6 +149,8 @@ class ContainmentLog:
         current: Escape | None = None
         possible_returns: list[ContainmentReport] = []
         possibly_newest: list[ContainmentReport] = []  # These escaped reports have no proven successor.
+        # These are the last escaped report, and the latest unenforced one that is proven to follow it.
+        outside_reports: list[ContainmentReport] = []
         live_since = 0.0  # The reports have been in sequence since this arrival time.
         for previous, report in zip([None, *self._reports], self._reports, strict=False):
             if not (
@@ -161,8 +163,15 @@ class ContainmentLog:
                 if not is_proven_later(each, report, live_since)
                 and (each is escapes[-1].last or _is_recent(each, report.arrived_at))
             ]
+            is_later = any(is_proven_later(each, report, live_since) for each in outside_reports)
+            if report.is_escaped:
+                outside_reports = [report]
+            elif is_later and not report.is_inside:  # A storage loss lowers the version.
+                version = max(report.version, outside_reports[0].version)
+                outside_reports[1:] = [structs.replace(report, version=version)]
             if not report.is_escaped and (
-                possibly_newest or (current and not self._can_end(report, current, possible_returns))
+                possibly_newest
+                or (current and not self._can_end(report, is_later, current, possible_returns))
             ):
                 possible_returns.append(report)
                 continue
@@ -197,13 +206,17 @@ class ContainmentLog:
             escape.is_uncertain |= self._is_uncertain(escape)
         return escapes
 
-    def _can_end(self, report: ContainmentReport, escape: Escape, earlier: list[ContainmentReport]) -> bool:
-        """Return whether `escape` ends at its proven successor `report`, or at an `earlier` one."""
+    def _can_end(
+        self, report: ContainmentReport, is_later: bool, escape: Escape, earlier: list[ContainmentReport]
+    ) -> bool:
+        """Return whether `escape` ends at `report` or an `earlier` one. `is_later` is the proof of its order."""
         last = escape.last
         if last.digest in self._settled_digests:
             ended_at = self._escapes_by_digest[last.digest].ended_at or math.inf
             return report.is_inside and report.reported_at >= ended_at
-        return report.is_inside or any(_is_probable_return(last, each, report) for each in earlier)
+        return is_later and (
+            report.is_inside or any(_is_probable_return(last, each, report) for each in earlier)
+        )
 
     def _is_uncertain(self, escape: Escape) -> bool:
         if end := escape.end:
@@ -261,7 +274,7 @@ def _count_min_reports(start_time: float, end_time: float) -> float:
 
 
 def _is_probable_return(last: ContainmentReport, inside: ContainmentReport, after: ContainmentReport) -> bool:
-    if not inside.is_inside:
+    if not inside.is_inside or inside.version < last.version:
         return False
     if is_ambiguous(inside):  # No further inside report can replace it if the next fence is not enforced.
         return not (after.is_inside or after.is_escaped) and fits_between(last, inside, after)
