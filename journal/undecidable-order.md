@@ -72,6 +72,14 @@ Wrong guesses:
 | A further event | An escaped report with a low counter is from a reset, or is the replay of a report that a restore lost. | An event and the alarm |
 | A merge | The same report, during an escape | One escape, with `is_uncertain`. The lost one had its event before the restore. |
 
+Three more pairs of histories have tests beside those of their subject:
+
+| Test file | The histories | The answer |
+|---|---|---|
+| `test_report_order.py` | An unfenced animal entered its fence and the counter was reset, or two old inside reports were replayed. | It stays unfenced until the third report, which takes 10 minutes. |
+| `test_reports_and_wearers.py` | A reused collar in a herd without a fence was carried out of its former fence, or its new animal broke out. | The alarm, with `is_uncertain` |
+| `test_wrong_session_key.py` | The first payload under a wrong key decodes, or a collar really has a low battery and a wrong fix. | The low battery counts, and the position stays. |
+
 Two kinds have no answer that is safe for both and still exact without faults. If a replay or a reset continues the counters of an escape, the
 webhooks are those of one ordinary escape, which has one event; the animal is shown as escaped. And if a reset and a clock step together fill a gap
 in the log, the webhook is that of an ordinary delay; the event has `has_returned`, and the collar's next report raises the alarm.

@@ -57,9 +57,15 @@ def test_every_small_report_of_a_new_session_gets_a_fragment():
         assert ranch.exchange_frames(collar, is_lost=True, uplink=uplink)
 
 
-@pytest.mark.xfail(strict=True, reason="Nothing shows a wrong key before the first malformed payload.")
-def test_the_first_random_payload_within_a_session_sets_no_battery():
+@pytest.mark.parametrize("has_wrong_key", [False, True])
+def test_a_low_battery_counts_before_any_payload_has_shown_a_wrong_key(has_wrong_key):
+    """The first payload is random, or is the small report of a collar with a low battery and a wrong fix."""
     ranch, collar = create_fenced_collar()
-    send_uplink(ranch, collar, payload=encode_report(Report(telemetry=TelemetrySection((123, 456789), 5))))
+    payload = encode_report(Report(telemetry=TelemetrySection((123, 456789), 5)))
+    send_uplink(ranch, collar, payload=payload)
     [contact] = ranch.reconciler.drain_contacts()
-    assert contact.battery_percent == 90
+    assert (contact.battery_percent, contact.position) == (5, CENTER)
+    send_uplink(ranch, collar, payload=b"\xff" if has_wrong_key else payload)
+    [contact] = ranch.reconciler.drain_contacts()
+    expected = Condition.MALFORMED_REPORT if has_wrong_key else Condition.IMPLAUSIBLE_POSITION
+    assert contact.condition == expected

@@ -5,9 +5,10 @@ from msgspec import structs
 
 from cuesta.protocol.report import NO_RECEIPT, Report, TelemetrySection, decode_report, encode_report
 from cuesta.protocol.tags import ReceiptKind
+from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.collars.escapes import record_lost_returns
 from tests.storage.test_observations import CollarDriver
-from tests.support.fences import create_paddock
+from tests.support.fences import CENTER, create_paddock
 from tests.support.storage import COW_1
 
 
@@ -131,13 +132,19 @@ async def test_a_small_report_without_a_stored_move_shows_a_loss_only_before_its
     assert (await collar.get_status()).status == expected_status
 
 
-@pytest.mark.xfail(strict=True, reason="The first reports after a counter reset equal replays.")
-async def test_an_entry_after_a_counter_reset_shows_by_the_second_report(collar):
+@pytest.mark.parametrize("is_replay", [False, True])
+async def test_an_animal_stays_unfenced_until_a_counter_reset_differs_from_a_replay(collar, is_replay):
+    """The two inside reports follow a reset, or are replays while the collar has no fix and loses uplinks."""
     await collar.confirm_fence()
     await collar.send_reports("not_entered")
-    collar.frame_counter = 0
+    live_counter, collar.frame_counter = collar.frame_counter, 0
     await collar.send_reports(count=2, after_s=300)
-    assert (await collar.get_status()).containment == "contained"
+    assert (await collar.get_status()).containment == "not_entered"
+    expected = "not_entered" if is_replay else "contained"
+    collar.frame_counter += live_counter * is_replay
+    await collar.send_reports(expected, after_s=300)
+    assert (await collar.get_status()).containment == expected
+    assert [each.kind for each in await collar.list_incidents()] == ["unfenced"]
 
 
 @pytest.mark.parametrize(
@@ -187,3 +194,20 @@ async def test_a_replay_ends_no_escape_while_the_collar_enforces_nothing(collar,
     assert await collar.get_escape_state() == ("escaped", 1)
     await collar.send_reports()
     assert await collar.get_escape_state() == ("contained", 1)
+
+
+@pytest.mark.parametrize("has_newer_position", [False, True])
+async def test_a_former_owners_late_write_shows_its_position_unless_there_is_a_newer_one(
+    collar, has_newer_position
+):
+    initial_position = (await collar.get_status()).position
+    collar.reconciler.handle_event(collar.build_uplink(position=(CENTER[0] + 9, CENTER[1])), collar.ranch.now)
+    late_contacts = collar.reconciler.drain_contacts()
+    await collar.start_node()
+    uplink = collar.build_uplink()
+    small_payload = encode_report(Report(active=decode_report(uplink.payload).active))
+    await collar.deliver_uplink(
+        uplink if has_newer_position else structs.replace(uplink, payload=small_payload)
+    )
+    await write_contacts(collar.ranch.database, late_contacts)
+    assert ((await collar.get_status()).position == initial_position) == has_newer_position

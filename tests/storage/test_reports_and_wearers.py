@@ -3,7 +3,7 @@
 import pytest
 
 from cuesta.protocol.fence import Fence
-from cuesta.storage.collars.registration import retire_collar
+from cuesta.storage.collars.registration import retire_collar, update_collar
 from cuesta.storage.collars.transfers import transfer_collar
 from cuesta.storage.plans.submissions import Submission
 from cuesta.storage.ranches.transactions import lock_ranch
@@ -165,3 +165,41 @@ async def test_a_report_without_a_fix_hides_no_escape_of_a_reused_collar(ranch):
     await ranch.save("cows", Fence((((x - 99, y - 99), (x + 99, y - 99), (x, y + 99)),)))
     await collar.send_reports("escaped", position=OUTSIDE)
     assert len(await list_escapes(collar)) == 1
+
+
+async def start_tagged_collar(ranch):
+    await ranch.run(update_collar, COW_1, CONSENT, animal_id="17")
+    return await start_collar(ranch)
+
+
+async def change_ear_tag(ranch, **options):
+    ranch.now += 60
+    await ranch.run(update_collar, COW_1, CONSENT, animal_id="41", **options)
+
+
+async def test_a_collar_with_another_ear_tag_raises_no_escape_for_being_carried(ranch):
+    collar = await start_tagged_collar(ranch)
+    await ranch.save([COW_1], create_paddock(5))
+    await change_ear_tag(ranch)
+    await collar.send_reports("escaped", position=CENTER)
+    assert await list_escapes(collar) == []
+
+
+async def test_an_escape_from_before_a_change_of_ear_tag_goes_to_the_former_animal(ranch):
+    collar = await start_tagged_collar(ranch)
+    uplink = collar.build_uplink("escaped")
+    await change_ear_tag(ranch)
+    await collar.deliver_uplink(uplink)
+    [escape] = await list_escapes(collar)
+    assert (escape.started_at, escape.ended_at) == (uplink.received_at, ranch.now)
+
+
+@pytest.mark.parametrize(("herd_id", "expected"), [("cows", "escaped"), ("spares", None)])
+async def test_another_ear_tag_in_the_same_herd_keeps_the_alarm_as_uncertain(ranch, herd_id, expected):
+    collar = await start_tagged_collar(ranch)
+    await collar.send_reports("escaped")
+    await change_ear_tag(ranch, herd_id=herd_id)
+    assert await collar.get_escape_state() == (expected, 1)
+    await collar.send_reports()
+    [escape] = await list_escapes(collar)
+    assert (await collar.get_escape_state(), escape.is_uncertain) == (("contained", 1), bool(expected))

@@ -164,11 +164,7 @@ class ContainmentLog:
                 and (each is escapes[-1].last or _is_recent(each, report.arrived_at))
             ]
             is_later = any(is_proven_later(each, report, live_since) for each in outside_reports)
-            if report.is_escaped:
-                outside_reports = [report]
-            elif is_later and not report.is_inside:  # A storage loss lowers the version.
-                version = max(report.version, outside_reports[0].version)
-                outside_reports[1:] = [structs.replace(report, version=version)]
+            outside_reports = _update_outside_reports(outside_reports, report, is_later)
             if not report.is_escaped and (
                 possibly_newest
                 or (current and not self._can_end(report, is_later, current, possible_returns))
@@ -209,7 +205,7 @@ class ContainmentLog:
     def _can_end(
         self, report: ContainmentReport, is_later: bool, escape: Escape, earlier: list[ContainmentReport]
     ) -> bool:
-        """Return whether `escape` ends at `report` or an `earlier` one. `is_later` is the proof of its order."""
+        """Return whether `escape` ends at `report` or an `earlier` one. Both need `is_later`."""
         last = escape.last
         if last.digest in self._settled_digests:
             ended_at = self._escapes_by_digest[last.digest].ended_at or math.inf
@@ -262,6 +258,17 @@ class ContainmentLog:
             if stored.first == report:
                 escape.incident_id = stored.incident_id
                 escape.position = escape.position or stored.position
+
+
+def _update_outside_reports(
+    reports: list[ContainmentReport], report: ContainmentReport, is_later: bool
+) -> list[ContainmentReport]:
+    if report.is_escaped:
+        return [report]
+    if report.is_inside or not is_later:
+        return reports
+    version = max(report.version, reports[0].version)  # A storage loss lowers the version.
+    return [reports[0], structs.replace(report, version=version)]
 
 
 def _is_recent(report: ContainmentReport, now: float) -> bool:

@@ -130,6 +130,13 @@ _UPSERT_CONTACTS = f"""
             nullif(settled_version, previous_settled_version) AS new_settled_version,
             straggling_at = seen_at AS is_new_straggler, containment = {Containment.ESCAPED} AS is_escaped,
             {HAS_UNFENCED_CHANGE} OR {AWAITS_UNFENCED_CHECK} AS has_unfenced_change
+    ), overtaken AS (  -- A new owner's contact can lack the position that the former one had not written.
+        UPDATE contacts stored
+        SET (longitude, latitude, position_at) = (position[1], position[2], batch.position_at)
+        FROM batch WHERE stored.dev_eui = batch.dev_eui
+            AND stored.dev_eui = ANY (ARRAY(SELECT dev_eui FROM batch EXCEPT SELECT dev_eui FROM written))
+            AND batch.seen_at < stored.seen_at AND position NOTNULL AND NOT {_HAS_LEFT_RANCH}
+            AND least(batch.position_at, position_sent_at) > coalesce(stored.position_at, 0)
     ), settled AS (
         INSERT INTO settled_versions SELECT dev_eui, new_settled_version, seen_at FROM written
         WHERE new_settled_version IS NOT NULL ON CONFLICT DO NOTHING

@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 from cuesta.domain.ear_tags import normalize_ear_tag
 from cuesta.storage.collars.contacts import forget_animals
+from cuesta.storage.collars.wearers import IS_REUSE
 from cuesta.storage.ranches.transactions import LockedRanch
 
 # OFFSET 0 keeps each lookup an index scan: the statistics know nothing of a ranch that is being imported.
@@ -24,8 +25,8 @@ _END_PERIODS = """
     )
 """
 
-_START_PERIODS = """
-    INSERT INTO periods
+_START_PERIODS = f"""
+    INSERT INTO periods AS p
     SELECT dev_eui, coalesce(latest.index, 0) + 1, $1, animal_id, herd_key, herd_id, cohort_id,
         first_version, $3
     FROM collars c
@@ -38,10 +39,18 @@ _START_PERIODS = """
     WHERE dev_eui = ANY ($2) AND latest.ended_at IS DISTINCT FROM 'Infinity'
     ORDER BY cohort_id, dev_eui  -- Finishes the lookups before the table grows.
     RETURNING dev_eui, index > 1 AND (
-        SELECT end_reason IN ('retired', 'replaced', 'transferred') OR animal_id <> periods.animal_id
-            OR (animal_id IS NOT NULL AND periods.animal_id IS NULL)
-        FROM periods previous WHERE dev_eui = periods.dev_eui AND index = periods.index - 1
+        SELECT {IS_REUSE} FROM periods former WHERE dev_eui = p.dev_eui AND index = p.index - 1
     ) AS is_reused
+"""
+
+# Another ear tag in the same herd can be a correction, after which the same animal is still out.
+_KEEP_ESCAPES = """
+    UPDATE incidents i SET is_uncertain = true, escape = jsonb_set(escape::jsonb, '{is_uncertain}', 'true')
+    FROM periods p JOIN periods former ON (former.dev_eui, former.index) = (p.dev_eui, p.index - 1)
+    WHERE i.dev_eui = ANY ($1) AND i.ended_at = 'Infinity' AND kind = 'escaped'
+        AND p.dev_eui = i.dev_eui AND p.ended_at = 'Infinity'
+        AND former.end_reason = 'retagged' AND former.herd_key = p.herd_key
+    RETURNING i.dev_eui
 """
 
 
@@ -51,7 +60,8 @@ async def update_periods(ranch: LockedRanch, dev_euis: Collection[str]) -> None:
     await ranch.connection.execute(_END_PERIODS, ranch.ranch_id, dev_euis, ranch.plan_time)
     rows = await ranch.connection.fetch(_START_PERIODS, ranch.ranch_id, dev_euis, ranch.plan_time)
     if reused_dev_euis := [row["dev_eui"] for row in rows if row["is_reused"]]:
-        await forget_animals(ranch.connection, reused_dev_euis, ranch.plan_time)
+        escaped_dev_euis = {row[0] for row in await ranch.connection.fetch(_KEEP_ESCAPES, reused_dev_euis)}
+        await forget_animals(ranch.connection, set(reused_dev_euis) - escaped_dev_euis, ranch.plan_time)
 
 
 async def _copy_respelled_ear_tags(ranch: LockedRanch, dev_euis: Collection[str]) -> None:

@@ -13,6 +13,12 @@ from cuesta.storage.connection.database import Connection
 from cuesta.storage.plans.versions import fetch_assignments
 from cuesta.storage.ranches.event_log import NewEvent
 
+# This is true if the collar has another animal in the period `p` than in the period `former` before it.
+IS_REUSE = """(
+    former.end_reason IN ('retired', 'replaced', 'transferred')
+    OR (former.animal_id NOTNULL AND former.animal_id IS DISTINCT FROM p.animal_id)
+)"""
+
 # A reuse erases the contact's containment, so a stored one is that of the present animal.
 _SELECT_WEARERS = f"""
     SELECT dev_eui, ranch_id, retired_at, reuse.*, (
@@ -24,9 +30,10 @@ _SELECT_WEARERS = f"""
             AND i.started_at >= reuse.started_at
     ) AS may_have_entered
     FROM collars c LEFT JOIN LATERAL (
-        SELECT p.started_at, p.first_version, former.ranch_id AS former_ranch_id, former.ended_at
+        SELECT p.started_at, p.first_version, former.ranch_id AS former_ranch_id, former.ended_at,
+            p.cohort_id = former.cohort_id AS has_former_plan
         FROM periods p JOIN periods former ON (former.dev_eui, former.index) = (p.dev_eui, p.index - 1)
-        WHERE p.dev_eui = c.dev_eui AND former.end_reason IN ('retired', 'replaced', 'transferred')
+        WHERE p.dev_eui = c.dev_eui AND {IS_REUSE}
         ORDER BY p.index DESC LIMIT 1
     ) AS reuse ON true
     WHERE dev_eui = ANY ($1) AND (retired_at NOTNULL OR started_at NOTNULL)
@@ -89,8 +96,10 @@ def _select_own_report(
     if row["retired_at"] and sent_at > row["retired_at"]:
         is_carried = _estimate_earliest_time(report, reports) > row["retired_at"]
         return None if is_carried else structs.replace(report, may_be_carried=True)
-    if row["started_at"] is None or 0 < row["first_version"] <= report.version:
+    if row["started_at"] is None:
         return report
+    if 0 < row["first_version"] <= report.version:
+        return None if row["has_former_plan"] and sent_at < row["started_at"] else report
     if sent_at < row["started_at"]:
         return None
     inside_reports = (each for each in reports if each.is_inside and each.version == report.version)
