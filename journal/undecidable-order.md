@@ -96,3 +96,16 @@ The estimate can also simply be wrong where several faults meet. Two such merges
 
 Limiting the counter gap by the elapsed time was rejected for 403347: the same replay a minute later passes that check.
 `tests/storage/test_report_order.py` has both cases on PostgreSQL.
+
+## Replays of a lost escape
+
+A search of 20,000 runs from seed 500,000 then hid nothing, but stated three wrong ends as certain. Each was the restamped replay of an escape that a restore had
+lost. In most runs where a live escape had no event, such a replay had absorbed it.
+
+- An escaped report starts a new escape if its counter continues an earlier inside report better than a burst of old or ambiguous reports in between.
+- An escape is uncertain if it starts with an old report that contradicts its predecessor, or if a counter is missing after a report that can be a lost one.
+
+In 2,000 runs from seed 600,000, escapes without any event fell from 14 to 5.
+
+The model-based test's seeds 31000155, 31000259 and 31000270 have two events for one escape. In each, an uplink was lost or the collar rejoined within minutes of a restore
+without the uplink order. Those are the last two cases of `test_undecidable_order.py`. A challenge for such an escaped report did not help in 31000155, and was not kept.

@@ -25,6 +25,10 @@ RARE_SEEDS = (
     102235,
     102400,
     102820,
+    509214,
+    510238,
+    515558,
+    600504,
 )
 DECIDABLE_FAULTS = ("loss", "delay", "duplicate", "rejoin")
 
@@ -90,6 +94,12 @@ def test_all_faults_together_hide_no_escape_and_every_error_is_uncertain(seeds):
 def test_counter_resets_divide_no_escape(seed):
     [(_, world)] = run_worlds(("loss", "delay", "duplicate", "reset"), [seed])
     assert "divided" not in dict(list_errors(world))
+
+
+@pytest.mark.parametrize("seed", [600109, 600153, 600231, 600504, 600555, 600757])
+def test_a_replay_of_a_lost_escape_takes_no_event_from_the_next_one(seed):
+    [(_, world)] = run_worlds(FAULTS, [seed])
+    assert world.list_unannounced_escapes() == []
 
 
 JOINS_OTHER_ESCAPE = pytest.mark.xfail(

@@ -121,7 +121,8 @@ async def start_collar_in_backlog(ranch, backlog_s):
     return collar
 
 
-@pytest.mark.parametrize(("backlog_s", "has_owner"), [(600, False), (600, True), (7200, False)])
+@pytest.mark.parametrize("has_owner", [False, True])
+@pytest.mark.parametrize("backlog_s", [600, 7200])
 async def test_an_escape_in_a_constant_backlog_counts(ranch, backlog_s, has_owner):
     collar = await start_collar_in_backlog(ranch, backlog_s)
     await retire_cow(ranch)
@@ -129,7 +130,8 @@ async def test_an_escape_in_a_constant_backlog_counts(ranch, backlog_s, has_owne
     await (collar.deliver_uplink(uplink) if has_owner else deliver_late_uplinks(ranch, uplink, delay_s=0))
     [escape] = await list_escapes(collar)
     assert escape.is_uncertain
-    assert uplink.received_at <= escape.started_at < ranch.now - 30
+    if backlog_s < 3600 or not has_owner:  # An owner gives an older timestamp the time of its arrival.
+        assert uplink.received_at <= escape.started_at < ranch.now - 30
 
 
 async def test_a_slow_clock_stays_proven_after_the_delivery_that_showed_it(ranch):

@@ -20,6 +20,7 @@ CASES = {
     "return that a restore has lost": ("Ea1002 restore Ea1004", "Ea1002 Ea1004", "Ea1002 Ia1003 Ea1004"),
     "return between two escapes": ("Ea1002 Ia1 Ea2", "Ia1 Ea1002 Ea2", "Ea1002 Ia1 Ea2"),
     "escape that a restore has lost": ("restore Ea1002 Ea1004", "Ea1002 Ea1004", "Ea1002 Ia1003 Ea1004"),
+    "rejoin after a restore": ("restore Ea1002 Eb1", "Ea1002 Eb1", "Ea1002 Ia1003 Eb1"),
 }
 
 

@@ -61,7 +61,7 @@ class Escape:
     def is_known_until(self, report: ContainmentReport) -> bool:
         """Return whether the log certainly has every accepted report between `last` and `report`."""
         last = self.last
-        may_be_restamped = last.may_be_lost_report and last.arrival is Arrival.OLD
+        may_be_restamped = last.may_be_lost_report and not last.is_answer
         if may_be_restamped and get_frame_gap(last, report) != 1:
             return False
         return is_in_sequence(last, report) and not self.may_end_before(report)
@@ -95,7 +95,7 @@ class Escape:
             return is_known and 0 < get_frame_gap(last, report) <= min_report_count + 1
         if any(each.is_time_estimated for each in (last, report)):
             return is_near_successor(last, report)
-        if last is self.first and last.arrival is Arrival.UNORDERED and last.session != report.session:
+        if self.first.arrival is last.arrival is Arrival.UNORDERED and last.session != report.session:
             return False
         is_restart = report.frame_counter <= MAX_PROVEN_FRAME_GAP and not is_ambiguous(last)
         return is_successor(last, report) or not last.may_be_lost_report or is_restart
@@ -224,6 +224,13 @@ class ContainmentLog:
                 return True
         elif escape.ended_at is not None:
             return True
+        if escape.first.arrival is Arrival.OLD and (index := self._reports.index(escape.first)):
+            # An old report that does not continue its predecessor is a replay of one that a restore has lost.
+            previous = self._reports[index - 1]
+            gap = get_frame_gap(previous, escape.first)
+            is_prompt = escape.first.arrived_at - escape.first.reported_at <= MAX_WEBHOOK_LATENCY_S
+            if gap < 0 or (is_prompt and (gap == 0 or previous.arrival is not Arrival.HIGHEST)):
+                return True
         return any(
             escape.may_include(each) for each in self._reports if each.is_time_estimated or is_ambiguous(each)
         )
@@ -240,11 +247,15 @@ class ContainmentLog:
         starts_other = stored and stored.first == report and escape.incident_id
         if starts_other:
             return False
-        # If an earlier sequence continues, the ambiguous reports since were replays.
-        if is_ambiguous(escape.last) and not is_near_successor(escape.last, report):
+        # If an earlier sequence continues, the old or ambiguous reports since were replays.
+        last = escape.last
+        if last.arrival is not Arrival.HIGHEST and get_frame_gap(last, report) != 1:
             predecessor = find_predecessor(self._reports[: self._reports.index(report)], report)
-            if predecessor is not escape.last:
+            if predecessor is not last and is_ambiguous(last) and not is_near_successor(last, report):
                 return predecessor.is_escaped and _get_sort_key(predecessor) >= _get_sort_key(escape.first)
+            is_burst = abs(last.arrived_at - escape.first.arrived_at) <= MAX_WEBHOOK_LATENCY_S
+            if is_burst and predecessor.is_inside and is_near_successor(predecessor, report):
+                return False
         return escape.is_continued_by(report)
 
     def _add_member(self, report: ContainmentReport, escape: Escape) -> None:

@@ -94,7 +94,8 @@ def _select_own_report(
         return report
     sent_at = _estimate_time(report, reports)
     if row["retired_at"] and sent_at > row["retired_at"]:
-        is_carried = _estimate_earliest_time(report, reports) > row["retired_at"]
+        # A timestamp that is over an hour old is not the report's time, but can be from a backlog too.
+        is_carried = report.has_slow_clock or min(report.reported_at, report.timestamp) > row["retired_at"]
         return None if is_carried else structs.replace(report, may_be_carried=True)
     if row["started_at"] is None:
         return report
