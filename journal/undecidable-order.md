@@ -105,7 +105,8 @@ lost. In most runs where a live escape had no event, such a replay had absorbed 
 - An escaped report starts a new escape if its counter continues an earlier inside report better than a burst of old or ambiguous reports in between.
 - An escape is uncertain if it starts with an old report that contradicts its predecessor, or if a counter is missing after a report that can be a lost one.
 
-In 2,000 runs from seed 600,000, escapes without any event fell from 14 to 5.
+In 2,000 runs from seed 600,000, escapes without any event fell from 14 to 6. Runs with a further event rose from about 45% to 48%. Accepting any near counter
+as the continuation divided escapes in 8 of 500 runs with resets alone, instead of 1, so it must be the next counter, within one report interval.
 
 The model-based test's seeds 31000155, 31000259 and 31000270 have two events for one escape. In each, an uplink was lost or the collar rejoined within minutes of a restore
 without the uplink order. Those are the last two cases of `test_undecidable_order.py`. A challenge for such an escaped report did not help in 31000155, and was not kept.

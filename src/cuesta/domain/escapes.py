@@ -254,7 +254,10 @@ class ContainmentLog:
             if predecessor is not last and is_ambiguous(last) and not is_near_successor(last, report):
                 return predecessor.is_escaped and _get_sort_key(predecessor) >= _get_sort_key(escape.first)
             is_burst = abs(last.arrived_at - escape.first.arrived_at) <= MAX_WEBHOOK_LATENCY_S
-            if is_burst and predecessor.is_inside and is_near_successor(predecessor, report):
+            is_next = get_frame_gap(predecessor, report) == 1 and not _count_min_reports(
+                predecessor.reported_at, report.reported_at
+            )
+            if is_burst and is_next and predecessor.is_inside:
                 return False
         return escape.is_continued_by(report)
 
