@@ -27,15 +27,20 @@ class Login(msgspec.Struct, frozen=True, omit_defaults=True):
             self.urls if self.data_directory is None else _read_cluster_file(Path(self.data_directory)).urls
         )
 
-    def is_valid_for(self, ranch_id: str) -> bool:
+    def is_valid_for(self, ranch_id: str | None) -> bool:
         return self.ranch_id in (ranch_id, None) or ranch_id in self.other_ranch_ids
 
     def shares_deployment(self, other: "Login") -> bool:
         return any({self.public_key, *self.previous_keys} & {other.public_key, *other.previous_keys})
 
-    def has_same_scope(self, later: "Login") -> bool:
-        return self.ranch_id == later.ranch_id and (
-            self.shares_deployment(later) or self.token == later.token
+    def shares_server(self, other: "Login") -> bool:
+        return any({self.data_directory, *self.urls} & {other.data_directory, *other.urls})
+
+    def is_covered_by(self, later: "Login") -> bool:
+        return (
+            self.shares_deployment(later)
+            and self.ranch_id == later.ranch_id
+            and all(map(later.is_valid_for, self.other_ranch_ids))
         )
 
 
@@ -69,8 +74,23 @@ def find_login(ranch_id: str | None) -> Login | None:
     return min(candidates, key=lambda login: ranch_id is not None and login.is_observer, default=None)
 
 
+def list_fallback_logins(login: Login, ranch_id: str | None) -> list[Login]:
+    """Return the other logins for the server of ``login`` and for ``ranch_id``, or else for the staff."""
+    return [
+        other
+        for other in load_logins()
+        if other.token != login.token and other.shares_server(login) and other.is_valid_for(ranch_id)
+    ]
+
+
 def save_login(login: Login) -> None:
-    logins = [login, *(other for other in load_logins() if not other.has_same_scope(login))]
+    """Only a new token replaces others. An invitation's is first saved without a key, and covers none."""
+    others = load_logins()
+    if any(other.token == login.token for other in others):
+        others = [each for each in others if (each.token, each.ranch_id) != (login.token, login.ranch_id)]
+    else:
+        others = [each for each in others if not each.is_covered_by(login)]
+    logins = [login, *others]
     path = get_logins_path()
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     # A temporary file has mode 0600, and the rename cannot leave a partial file.

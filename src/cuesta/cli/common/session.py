@@ -2,10 +2,11 @@
 
 import asyncio
 import inspect
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime, tzinfo
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
@@ -15,7 +16,7 @@ from msgspec import DecodeError
 from pydantic import ValidationError
 
 from cuesta.cli.common.errors import EXIT_BAD_INPUT, EXIT_FAILURE, CommandError
-from cuesta.cli.common.logins import Login, find_login, read_cluster_login
+from cuesta.cli.common.logins import Login, find_login, list_fallback_logins, read_cluster_login
 from cuesta.cli.common.output import JsonOption, print_json, print_table, print_warning
 from cuesta.cli.common.signatures import set_signature
 from cuesta.cli.common.time_zones import RanchTimeZone
@@ -38,6 +39,7 @@ Columns = Mapping[str, Callable[[ItemT], object]]
 
 _PANEL = "Connection"
 _TIME_ZONE_TIMEOUT_S = 10
+_DENIAL_STATUSES = (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN)
 _HINTS = {
     "far_from_herd": "Pass --confirm-far-fence if the fence is intended.",
     "fence_removal": "Pass --confirm-fence-removal if that is intended.",
@@ -53,12 +55,13 @@ class Session:
     client: CuestaClient
     login: Login
     ranch_id: str | None
+    default_ranch_id: str | None
     as_json: bool
     saved_requests: list[Request]
 
     async def select_ranch(self) -> RanchClient:
         """Return the ranch of ``--ranch``, or else that of the login, or else the token's only one."""
-        if ranch_id := self.ranch_id or self.login.ranch_id:
+        if ranch_id := self.ranch_id or self.default_ranch_id:
             return self.client.select_ranch(ranch_id)
         identity = await self.client.get_identity()
         if identity.ranch_id is None or len(identity.ranches) > 1:
@@ -138,24 +141,14 @@ def format_value(value: object, time_zone: tzinfo) -> object:
 
 
 def api_command(function: Callable[..., Awaitable[None]]) -> Callable[..., None]:
-    """Convert ``async def function(session, ...)`` to a Typer command with the options of _create_session."""
-    shared = inspect.signature(_create_session).parameters
+    """Convert ``async def function(session, ...)`` to a command with the options of _create_sessions."""
+    shared = inspect.signature(_create_sessions).parameters
     _, *own = inspect.signature(function).parameters.values()
 
-    async def call_function(arguments: dict[str, Any]) -> None:
-        session = _create_session(**{name: arguments.pop(name) for name in shared})
-        async with session.client:
-            try:
-                await function(session, **arguments)
-            except ClientError as error:
-                if not session.saved_requests:
-                    raise
-                message = f"the change was saved, but a later request of this command failed ({error})."
-                raise CommandError(message, EXIT_FAILURE) from None
-
     def run_command(**arguments: Any) -> None:
+        sessions = _create_sessions(**{name: arguments.pop(name) for name in shared})
         try:
-            asyncio.run(call_function(arguments))
+            asyncio.run(_try_sessions(sessions, partial(function, **arguments)))
         except ApiError as error:
             raise _convert_refusal(error) from None
         except UnavailableError as error:
@@ -169,6 +162,24 @@ def api_command(function: Callable[..., Awaitable[None]]) -> Callable[..., None]
     return set_signature(run_command, function.__doc__, [*own, *shared.values()])
 
 
+async def _try_sessions(sessions: Iterator[Session], function: Callable[[Session], Awaitable[None]]) -> None:
+    """Call `function` with each session, until the server accepts its token and role."""
+    session = next(sessions)
+    while True:
+        try:
+            async with session.client:
+                return await function(session)
+        except ClientError as error:
+            if session.saved_requests:
+                message = f"the change was saved, but a later request of this command failed ({error})."
+                raise CommandError(message, EXIT_FAILURE) from None
+            is_denied = isinstance(error, ApiError) and error.problem.status in _DENIAL_STATUSES
+            if not is_denied or (next_session := next(sessions, None)) is None:
+                raise
+            print_warning(f"{error}; trying an earlier saved login")
+            session = next_session
+
+
 def _create_option(name: str, metavar: str, description: str) -> Any:
     variable = "CUESTA_" + name.upper().replace("-", "_")
     return typer.Option(
@@ -176,7 +187,7 @@ def _create_option(name: str, metavar: str, description: str) -> Any:
     )
 
 
-def _create_session(
+def _create_sessions(
     as_json: JsonOption = False,
     url: Annotated[str | None, _create_option("url", "URLS", "Base URLs, separated by commas.")] = None,
     token: Annotated[str | None, _create_option("token", "SECRET", "The token for --url.")] = None,
@@ -187,8 +198,10 @@ def _create_session(
     retry_timeout_s: Annotated[
         float, _create_option("retry-timeout", "SECONDS", "How long to retry while the API is unavailable.")
     ] = RetryPolicy().timeout_s,
-) -> Session:
+) -> Iterator[Session]:
     login = _resolve_login(url, token, data_directory, selected_ranch_id)
+    is_saved = url is None and data_directory is None
+    fallbacks = list_fallback_logins(login, selected_ranch_id or login.ranch_id) if is_saved else []
     reported_causes: set[str] = set()
     saved_requests: list[Request] = []
 
@@ -200,8 +213,9 @@ def _create_session(
             print_warning(f"{cause}; retrying for up to {retry_timeout_s:g} s")
 
     retry = RetryPolicy(timeout_s=retry_timeout_s)
-    client = CuestaClient(login.resolve_urls(), login.token, retry=retry, on_attempt=observe_attempt)
-    return Session(client, login, selected_ranch_id, as_json, saved_requests)
+    for each in (login, *fallbacks):
+        client = CuestaClient(each.resolve_urls(), each.token, retry=retry, on_attempt=observe_attempt)
+        yield Session(client, each, selected_ranch_id, login.ranch_id, as_json, saved_requests)
 
 
 def _is_saving(request: Request) -> bool:
