@@ -218,3 +218,42 @@ def test_noisy_track_that_passes_its_start_needs_approval():
 def test_only_a_header_that_names_one_hemisphere_gives_a_sign(units, sign):
     content = "Longitude ({});Latitude ({})\n5;40\n5.01;40\n5;40.01".format(*units.split(";")).encode()
     assert [5 * sign, 40 * sign] in read_geometries(content, "a.csv")["a"]["coordinates"][0]
+
+
+@pytest.mark.parametrize("header", ["LATITUDE,N/S,LONGITUDE,E/W", "lat,lat_dir,lon,Longitude Ref"])
+@pytest.mark.parametrize(
+    ("row", "position"),
+    [("40,N,5,W", [-5, 40]), ("40,south,5,e", [5, -40]), ("-40,S,5 W,O", [-5, -40]), ("40,A113,5,", [5, 40])],
+)
+def test_a_hemisphere_column_gives_the_sign(header, row, position):
+    options = MapOptions("a.csv", default_kind="hazard")
+    [item] = read_map(f"{header}\n{row}".encode(), options).items
+    assert list(item.geometry["coordinates"]) == position
+
+
+@pytest.mark.parametrize(
+    "row", ["40,N,-5,E", "40,N,5 E,W", "40,W,5,N", "40,N,5,W\n41,N,5,", "40,N,5,W\n41,N,5,#N/A"]
+)
+def test_a_missing_or_contradictory_hemisphere_is_refused(row):
+    with pytest.raises(InputError, match="hemisphere"):
+        read_map(f"lat,N/S,lon,E/W\n{row}".encode(), MapOptions("a.csv"))
+
+
+@pytest.mark.parametrize(
+    ("header", "values", "default_kind", "is_closed", "types"),
+    [
+        ("name", ["Trough"] * 3, "water_point", False, ["Point"] * 3),
+        ("remark", "abc", "water_point", False, ["Point"] * 3),
+        ("kind", ["water_point", "", ""], None, False, ["Point"] * 3),
+        ("order", "123", "water_point", False, ["Polygon"]),
+        ("name", ["Pond"] * 4, "water_point", True, ["Polygon"]),
+        ("kind", ["hazard"] * 3, "water_point", False, ["Polygon"]),
+    ],
+)
+def test_rows_of_water_are_an_outline_only_if_ordered_or_closed(
+    header, values, default_kind, is_closed, types
+):
+    positions = SOUTH if is_closed else SOUTH[:-1]
+    rows = "".join(f"\n{x},{y},{value}" for (x, y), value in zip(positions, values, strict=True))
+    items = read_map(f"lon,lat,{header}{rows}".encode(), MapOptions("a.csv", default_kind=default_kind)).items
+    assert [item.geometry["type"] for item in items if item.kind] == types

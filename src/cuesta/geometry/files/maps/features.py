@@ -74,6 +74,7 @@ class Reading:
 
     columns: ColumnSelection
     notes: list[Note] = field(default_factory=list)
+    default_kind: Kind | None = None
 
     def create_feature(self, location: str, properties: Mapping[str, object]) -> Feature:
         """Return a feature with the name and the kind that `properties` give, and no geometry yet."""

@@ -34,7 +34,7 @@ class Simplification(Struct, frozen=True):
 
 
 class MapItem(Struct):
-    """One point, line or polygon of the file. Its number does not depend on the options."""
+    """One point, line or polygon of the file. Its number does not depend on `MapOptions.kinds`."""
 
     number: int
     source: str

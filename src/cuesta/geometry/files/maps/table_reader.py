@@ -3,6 +3,7 @@
 import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from itertools import product
 from unicodedata import normalize
 
 import shapely
@@ -12,19 +13,31 @@ from shapely.geometry import mapping
 from cuesta.geometry.coordinates import parse_position
 from cuesta.geometry.errors import InputError, prefix_errors, quote_value
 from cuesta.geometry.files.maps.features import KIND_COLUMN, NAME_COLUMNS, Feature, Reading, parse_kind
+from cuesta.geometry.files.maps.items import Kind
 from cuesta.geometry.files.maps.name_columns import infer_corner_names
 from cuesta.geometry.files.tables.formula_errors import refuse_formula_errors
 from cuesta.geometry.files.tables.rows import Row, TableLayout, read_rows
 from cuesta.geometry.files.tables.sheets import Sheet
 from cuesta.geometry.projection import Position
 
+_LONGITUDE_COLUMNS = ("longitude", "longitud", "lon", "lng", "long")
+_LATITUDE_COLUMNS = ("latitude", "latitud", "lat")
+_HEMISPHERE_SUFFIXES = ("ref", "dir", "direction", "hem", "hemi", "hemisphere", "hemisferio", "ns", "ew")
 LAYOUT = TableLayout(
     aliases_by_field={
         "name": NAME_COLUMNS,
         "kind": (KIND_COLUMN,),
         "wkt": ("wkt", "geometry", "geom", "thegeom", "wktgeom", "geometria"),
-        "longitude": ("longitude", "longitud", "lon", "lng", "long", "x"),
-        "latitude": ("latitude", "latitud", "lat", "y"),
+        "longitude": (*_LONGITUDE_COLUMNS, "x"),
+        "latitude": (*_LATITUDE_COLUMNS, "y"),
+        "longitude_hemisphere": (
+            *("ew", "we", "eo", "eastwest", "ewindicator"),
+            *map("".join, product(_LONGITUDE_COLUMNS, _HEMISPHERE_SUFFIXES)),
+        ),
+        "latitude_hemisphere": (
+            *("ns", "northsouth", "nsindicator"),
+            *map("".join, product(_LATITUDE_COLUMNS, _HEMISPHERE_SUFFIXES)),
+        ),
         "order": ("order", "sequence", "seq", "corner", "vertex", "vertexindex", "orden", "vertice"),
     },
     required_field_sets=[{"longitude", "latitude"}, {"wkt"}],
@@ -32,6 +45,7 @@ LAYOUT = TableLayout(
 HEMISPHERES_BY_AXIS = {"longitude": ("E", "W"), "latitude": ("N", "S")}
 # A lower-case "o" is a typed degree sign, so single letters count only as capitals.
 _NEGATIVE_WORDS = {"longitude": {"W", "w", "O", "west", "oeste"}, "latitude": {"S", "south", "sur"}}
+_POSITIVE_WORDS = {"longitude": {"E", "east", "este"}, "latitude": {"N", "north", "norte"}}
 # With any other word or symbol, as in "(E/W)" or "(S<0)", a header does not give one sign to all values.
 _UNIT_WORDS = {"deg", "degrees", "grados", "decimal", "decimales", "dd", "wgs84"}
 
@@ -53,8 +67,10 @@ def read_table_features(sheets: Sequence[Sheet], reading: Reading) -> Iterator[F
             yield from map(_read_wkt_row, rows)
         else:
             infer_corner_names(rows, reading)
+            _ignore_false_hemisphere_columns(rows)
             groups = _group_corner_rows(rows)
-            yield from (_read_corner_rows(group, len(groups) == len(rows)) for group in groups)
+            for group in groups:
+                yield _read_corner_rows(group, len(groups) == len(rows), reading.default_kind)
 
 
 def _read_wkt_row(row: Row) -> Feature:
@@ -68,6 +84,15 @@ def _read_wkt_row(row: Row) -> Feature:
     with feature.capture_errors():
         refuse_formula_errors(row.values)
     return feature
+
+
+def _ignore_false_hemisphere_columns(rows: Sequence[Row]) -> None:
+    """A column without any hemisphere has another meaning: in Spanish, N/S is a serial number."""
+    words = {word.lower() for each in (*_POSITIVE_WORDS.values(), *_NEGATIVE_WORDS.values()) for word in each}
+    for field in ("longitude_hemisphere", "latitude_hemisphere"):
+        if not any(row.values.get(field, "").lower() in words for row in rows):
+            for row in rows:
+                row.values.pop(field, None)
 
 
 def _group_corner_rows(rows: Sequence[Row]) -> list[list[Row]]:
@@ -91,11 +116,12 @@ def _group_corner_rows(rows: Sequence[Row]) -> list[list[Row]]:
     return list(groups.values())
 
 
-def _read_corner_rows(rows: list[Row], is_point_table: bool) -> Feature:
+def _read_corner_rows(rows: list[Row], is_point_table: bool, default_kind: Kind | None) -> Feature:
     first = rows[0]
     location = f"{first.location} to {rows[-1].line_number}" if len(rows) > 1 else first.location
     feature = Feature(location, first.values.get("name", ""), first.values.get("kind"))
-    if all(re.fullmatch(_NUMBER, row.values.get("order", "")) for row in rows):
+    is_water = (parse_kind(feature.declared_kind) or default_kind) == "water_point"
+    if is_ordered := all(re.fullmatch(_NUMBER, row.values.get("order", "")) for row in rows):
         rows = sorted(rows, key=lambda row: float(row.values["order"]))
     with feature.capture_errors():
         corners = [_parse_corner(row) for row in rows]
@@ -104,6 +130,9 @@ def _read_corner_rows(rows: list[Row], is_point_table: bool) -> Feature:
             is_point_table or parse_kind(feature.declared_kind) in ("hazard", "water_point")
         ):
             feature.geometry = {"type": "Point", "coordinates": corners[0]}
+        elif is_water and not is_ordered and corners[0] != corners[-1]:
+            # An outline through troughs with one name would make all land between them water.
+            feature.geometry = {"type": "MultiPoint", "coordinates": corners}
         else:
             feature.geometry = {"type": "Polygon", "coordinates": [[*corners, corners[0]]]}
     return feature
@@ -111,12 +140,23 @@ def _read_corner_rows(rows: list[Row], is_point_table: bool) -> Feature:
 
 def _parse_corner(row: Row) -> Position:
     with prefix_errors(row.location):
-        return parse_position(
-            [
-                _parse_angle(row.values[axis], axis, _get_header_sign(row, axis))
-                for axis in ("longitude", "latitude")
-            ]
-        )
+        return parse_position([_parse_coordinate(row, axis) for axis in ("longitude", "latitude")])
+
+
+def _parse_coordinate(row: Row, axis: str) -> float:
+    text, hemisphere = row.values[axis], row.values.get(f"{axis}_hemisphere")
+    if hemisphere is None:
+        return _parse_angle(text, axis, _get_header_sign(row, axis))
+    highest, lowest = (
+        _parse_angle(text, axis, sign) for sign in "+-"
+    )  # They are equal if `text` has a sign.
+    word = hemisphere.lower() if hemisphere[1:] else hemisphere.upper()
+    if word in _NEGATIVE_WORDS[axis] and lowest <= 0:
+        return lowest
+    if (word in _POSITIVE_WORDS[axis] and highest >= 0) or (not word and lowest == highest):
+        return highest
+    message = f"the hemisphere {quote_value(hemisphere)} does not fit {axis} {quote_value(text)}"
+    raise InputError("malformed_geometry", message)
 
 
 def _get_header_sign(row: Row, axis: str) -> str:

@@ -18,7 +18,7 @@ from cuesta.geometry.files.tables.columns import ColumnSelection
 
 def read_map(content: bytes, options: MapOptions) -> MapFile:
     path = PureWindowsPath(options.filename)  # PureWindowsPath accepts both directory separators.
-    reading = Reading(ColumnSelection(options.columns))
+    reading = Reading(ColumnSelection(options.columns), default_kind=options.default_kind)
     features = []
     parts: list[Part] = []
     for feature in read_features(content, path.suffix.lower(), reading):
