@@ -11,3 +11,19 @@ The same tester found that a ranch's key export includes the present key of a co
 ranch's log said nothing. The export needs the collar's keys for earlier proofs, so it is now logged in both ranches.
 
 The tests are in `tests/api/test_collar_keys.py`.
+
+## Keys of different ranches
+
+A review of the known issues found that a transfer could bring a collar into a ranch that already had its key. The transfer is now refused.
+
+Two collars can still share a key in different ranches, where the manual promises no check, or if 0.3.0 registered them. A check across
+ranches would need a lock that all ranches share. Refusing a stored key would cut a working collar off.
+
+| Under default settings | Can |
+|---|---|
+| Anyone, if no key is entered | Nothing: each key is derived from the fleet key and the DevEUI. |
+| A farmer who enters another ranch's key | Nothing further. The farmer knew it, and the backend tags fences only for the farmer's own DevEUIs. |
+| Whoever records the frames of one such collar | Nothing: every tag covers the DevEUI. |
+| Whoever extracts the shared key | Forge tags for both collars, but needs the other's LoRaWAN session or the network server to use them. |
+
+An expected failure in `tests/api/test_collar_keys.py` shows it.

@@ -93,3 +93,24 @@ async def test_the_export_of_a_transferred_collars_key_is_logged_in_its_new_ranc
     await server.send_request("POST", path, {"ranch_id": other_ranch.id, "herd_id": HERD_ID})
     await collect_items(ranch.admin.list_collar_keys())
     assert await list_key_entries(other_ranch) == [("administrator", "keys_exported", other_ranch.id)]
+
+
+async def test_a_transfer_to_a_ranch_that_has_the_collars_key_is_refused(server, ranch, other_ranch):
+    dev_eui, other_dev_eui = allocate_dev_euis(2)
+    for owner, each in ((ranch, dev_eui), (other_ranch, other_dev_eui)):
+        await owner.send_request(
+            "POST", "/collars", {"collars": [{"dev_eui": each, "herd_id": HERD_ID, "key": KEY}]}
+        )
+    path = f"/v1/ranches/{ranch.id}/collars/{dev_eui}/transfer"
+    body = {"ranch_id": other_ranch.id, "herd_id": HERD_ID}
+    assert_problem(await server.send_request("POST", path, body), 422, "duplicate_key", other_dev_eui)
+    await other_ranch.client.retire_collar(other_dev_eui)
+    assert (await server.send_request("POST", path, body)).status == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Keys are compared only within a ranch.")
+async def test_the_key_of_another_ranchs_collar_is_refused(ranch, other_ranch):
+    for owner in (ranch, other_ranch):
+        collar = {"dev_eui": allocate_dev_euis(1)[0], "herd_id": HERD_ID, "key": KEY}
+        reply = await owner.send_request("POST", "/collars", {"collars": [collar]})
+    assert reply.status == 422

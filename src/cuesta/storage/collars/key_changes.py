@@ -45,10 +45,24 @@ async def admit_keys(
         await append_entries(ranch.connection, entries)
 
 
+async def admit_transferred_key(new_ranch: LockedRanch, dev_eui: str) -> None:
+    holder = await new_ranch.connection.fetchval(
+        """SELECT dev_eui FROM collars
+        WHERE ranch_id = $1 AND retired_at IS NULL AND key = (SELECT key FROM collars WHERE dev_eui = $2)""",
+        new_ranch.ranch_id,
+        dev_eui,
+    )
+    _check_sole_holder(dev_eui, holder or dev_eui)
+
+
 def _check_new_key(dev_eui: str, key: bytes, first_holder: str) -> None:
     if is_placeholder_key(key):
         message = f"the key of collar {dev_eui} is a placeholder, which anyone can guess"
         raise InvalidInputError(message, "placeholder_key", dev_eui=dev_eui)
+    _check_sole_holder(dev_eui, first_holder)
+
+
+def _check_sole_holder(dev_eui: str, first_holder: str) -> None:
     if first_holder != dev_eui:
         message = f"collars {first_holder} and {dev_eui} have the same key; each needs its own"
         raise InvalidInputError(message, "duplicate_key", dev_eui=dev_eui)

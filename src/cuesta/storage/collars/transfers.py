@@ -4,6 +4,7 @@ from cuesta.domain import regrouping
 from cuesta.domain.regrouping import Regrouping
 from cuesta.storage.collars.contacts import erase_position
 from cuesta.storage.collars.ear_tags import check_ear_tags, resolve_collar
+from cuesta.storage.collars.key_changes import admit_transferred_key
 from cuesta.storage.collars.rows import Registration, lock_rows, retire_row, upsert_rows
 from cuesta.storage.errors import ConflictError
 from cuesta.storage.plans.change_records import ChangeSummary, remove_collar_from_patches
@@ -68,6 +69,7 @@ async def _find_arrived_collar(
 async def _move_row(ranch: LockedRanch, new_ranch: LockedRanch, dev_eui: str, herd_id: str) -> int:
     """Return the collar's highest version, above which the new ranch's counter now continues."""
     row = (await lock_rows(ranch, [dev_eui]))[dev_eui]
+    await admit_transferred_key(new_ranch, dev_eui)
     animal_id = row["animal_id"]
     try:
         await check_ear_tags(new_ranch, {dev_eui: animal_id})
