@@ -7,12 +7,10 @@ Bug: it prints only "Registered 1 collar".
 Control: `cuesta collars import` registers the collar.
 """
 
-import json
-
 from tests.reproductions.support.commands import run_command, write_file
+from tests.reproductions.support.device_lists import serve_device_list
 from tests.reproductions.support.ranch_actions import create_fenced_ranch, save_feature
 from tests.reproductions.support.ranches import Animal
-from tests.reproductions.support.receivers import Receiver
 from tests.reproductions.support.responses import list_warning_codes
 from tests.reproductions.support.shapes import build_line
 from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
@@ -26,23 +24,7 @@ def find_violations(cluster):
     )
     assert "hazard_overlap" in list_warning_codes(preview), preview
 
-    def list_devices(handler):
-        body = json.dumps({"end_devices": [{"ids": {"device_id": "collar", "dev_eui": dev_eui}}]}).encode()
-        handler.wfile.write(
-            b"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body)
-        )
-
-    command = [
-        "network-server",
-        "import",
-        "collars",
-        "--network-server",
-        "tts",
-        "--network-server-key",
-        "NNSXS.mock",
-        "--network-server-url",
-        f"http://{Receiver(list_devices).address}",
-    ]
+    command = serve_device_list(dev_eui)
     if IS_CONTROL:
         command = ["collars", "import", write_file(ranch, "collars.csv", f"dev_eui\n{dev_eui}\n")]
     result = run_command(ranch, *command, "--herd", "cows")

@@ -24,7 +24,7 @@ from cuesta.cli.common.server_options import (
 from cuesta.cli.common.session import Session, api_command
 from cuesta.cli.common.signatures import set_signature
 from cuesta.cli.ranch.review import Review, YesOption
-from cuesta.client.transport import wait_for_native_callbacks
+from cuesta.client.transport import ApiError, wait_for_native_callbacks
 from cuesta.integrations.application import Device, ServerAccess, read_decoder_script
 from cuesta.integrations.chirpstack.region_file import check_region_file
 from cuesta.integrations.dialect import Dialect, validate_base_url
@@ -165,10 +165,18 @@ async def import_devices(
         if device.dev_eui not in known_dev_euis and device.attributes.get("ranch", ranch_id) == ranch_id
     ]
     warnings = []
-    if registrations:
-        review = Review(is_dry_run=False, accepts_risks=yes)
-        result = await review.run(session, lambda operations: operations.register_collars(registrations))
-        warnings = result.warnings
+    review = Review(is_dry_run=False, accepts_risks=yes)
+    while registrations:
+        try:
+            result = await review.run(session, lambda operations: operations.register_collars(registrations))
+        except ApiError as error:
+            # The device of a transferred collar can stay in the application of its former ranch.
+            if not (transferred := set(error.problem.parameters.get("transferred_dev_euis", ()))):
+                raise
+            registrations[:] = [each for each in registrations if each.dev_eui not in transferred]
+        else:
+            warnings = result.warnings
+            break
     skipped_count = len(devices) - len(registrations)
     session.print_result(
         {"registered_count": len(registrations), "skipped_count": skipped_count, "warnings": warnings},

@@ -77,10 +77,17 @@ async def upsert_rows(ranch: LockedRanch, registrations: Sequence[Registration])
         )
         if len(rows) < len(batch):
             dev_eui = min(set(columns[0]) - {row["dev_eui"] for row in rows})
+            departures = await ranch.connection.fetch(
+                """SELECT dev_eui FROM departures d JOIN collars c USING (dev_eui)
+                WHERE d.ranch_id = $1 AND c.ranch_id <> $1 AND dev_eui = ANY ($2)""",
+                ranch.ranch_id,
+                [each.dev_eui for each in ordered],
+            )
             raise ConflictError(
                 f"collar {dev_eui} belongs to another ranch; an administrator can transfer it",
                 "other_ranch",
                 dev_eui=dev_eui,
+                transferred_dev_euis=[row["dev_eui"] for row in departures],
             )
 
 
