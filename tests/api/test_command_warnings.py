@@ -13,7 +13,8 @@ from cuesta.cli.ranch import review
 from cuesta.schema.features import FeatureRequest
 from cuesta.schema.ranches import RanchRequest
 from cuesta.time_zones import load_time_zone
-from tests.support.api import EAST_PADDOCK, HERD_ID, WEST_PADDOCK
+from tests.support.api import ADMIN_TOKEN, EAST_PADDOCK, HERD_ID, WEST_PADDOCK
+from tests.support.resources import TOMORROW
 from tests.support.shapes import make_polygon, make_rectangle
 
 ROTATE = "plan rotate heifers East West --from 2090-01-10T06:00"
@@ -133,3 +134,13 @@ async def test_suspended_moves_can_be_postponed(run_as_farmer, ranch):
     await run_as_farmer(ROTATE)
     await ranch.send_request("POST", "/release")
     await run_as_farmer("plan postpone heifers")
+
+
+async def test_a_transfer_states_the_moves_that_it_drops(server, ranch, other_ranch, run_command):
+    await ranch.move_herd()
+    await ranch.move_herd(EAST_PADDOCK, activate_at=TOMORROW)
+    await other_ranch.move_herd()
+    options = f"--url {server.url} --token {ADMIN_TOKEN} --ranch {ranch.id} --dry-run"
+    output = await run_command(f"collars transfer {ranch.dev_euis[0]} {other_ranch.id} heifers {options}")
+    assert "Drops the move of 1 collar of heifers" in output
+    assert "no fence" not in output

@@ -13,6 +13,7 @@ from cuesta.client.operations import PlanOperations
 from cuesta.client.ranch import RanchClient
 from cuesta.plurals import format_count
 from cuesta.schema.changes import ChangeResult, ChangeSet, FenceSummary
+from cuesta.schema.collars import TransferredCollar
 from cuesta.schema.edits import EditPreview
 from cuesta.schema.warnings import AssessedResult, RiskWarning
 
@@ -49,7 +50,7 @@ class Review:
             if needs_confirmation(preview.warnings):
                 await print_warnings(ranch, preview.warnings)
                 if changes:
-                    await print_changes(ranch, changes, is_dry_run=False)
+                    await _print_result_changes(ranch, preview, changes, is_dry_run=False)
                 typer.confirm("Accept these risks and save?", abort=True)
                 accepted_warnings = preview.warnings
         result = await operate(ranch.select_dry_run() if self.is_dry_run else ranch.expect_changes(digest))
@@ -73,13 +74,28 @@ async def run_change(
     if not review.is_dry_run:
         print(summary)
     if changes := _get_changes(result):
-        await print_changes(await session.select_ranch(), changes, is_dry_run=review.is_dry_run)
+        await _print_result_changes(
+            await session.select_ranch(), result, changes, is_dry_run=review.is_dry_run
+        )
     elif review.is_dry_run:
         print("Nothing was saved.")
 
 
 def _get_changes(result: Result) -> ChangeSet | None:
     return result.changes if isinstance(result, ChangeResult | EditPreview) else None
+
+
+async def _print_result_changes(
+    ranch: RanchClient, result: Result, changes: ChangeSet, *, is_dry_run: bool
+) -> None:
+    if isinstance(result, TransferredCollar):
+        # The new ranch's change set has neither the collar's present fence nor its moves.
+        for each in changes.fences:
+            print(f"The collar gets {_describe_fence(each.after)} of {each.herd_id}.")
+        changes = changes.model_copy(
+            update={"fences": [], "dropped_moves": result.former_changes.dropped_moves}
+        )
+    await print_changes(ranch, changes, is_dry_run=is_dry_run)
 
 
 async def print_changes(ranch: RanchClient, changes: ChangeSet, *, is_dry_run: bool) -> None:
