@@ -202,6 +202,21 @@ def test_keeping_planned_moves_does_not_drop_one_at_the_same_time(ranch, desktop
     expect(desktop.get_by_text("Another move is planned at that time")).to_be_visible()
 
 
+def test_end_of_a_pen_is_not_called_a_planned_move(ranch, desktop):
+    plan_move(ranch)
+    until = get_dawn(1)
+    ranch.call_api(
+        "POST", "/edits", dev_euis=[ranch.dev_euis["Bella"]], paddock_id="Hill", until=until.isoformat()
+    )
+    ranch.sign_in(desktop)
+    start_move(desktop, "cows", "River")
+    desktop.get_by_label("At a set time").check()
+    desktop.get_by_label(TIME_ZONE).fill(f"{until:%Y-%m-%dT%H:%M}")
+    click_button(desktop, "Review move")
+    panel = desktop.locator(".panel", has_text=re.compile("Another move is planned|Send to the collars"))
+    assert_text_absent(panel, "Another move is planned")
+
+
 def test_present_fence_stays_confirmed_when_the_plan_is_stopped(ranch, desktop):
     plan_move(ranch)
     deliver_plan(ranch)

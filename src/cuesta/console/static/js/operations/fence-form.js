@@ -32,10 +32,8 @@ export function createFenceFormView(context, options, ...fields) {
       herd,
       submitLabel: body.urgent ? translate("Send to the collars urgently") : translate("Send to the collars"),
       buildRequest: () => request,
-      createDetails: (preview) => {
-        checkPreview?.(formData, preview);
-        return showPreview(preview);
-      },
+      checkPreview: (preview) => checkPreview?.(formData, preview),
+      createDetails: showPreview,
       createRemedy: offerCorridor,
       onSaved: () => navigate(...returnRoute),
     };

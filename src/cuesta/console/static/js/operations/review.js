@@ -2,7 +2,7 @@
 // changed it meanwhile, the review shows who did and what the result is now.
 //
 // An operation is { title, submitLabel, buildRequest(), herd?, variant?, createDetails?(preview),
-// createRemedy?(warning), onSaved?(result) }.
+// checkPreview?(preview), createRemedy?(warning), onSaved?(result) }.
 // `herd` is the herd as it was when the user began. A request is { method?, path, body?, query? }.
 
 import {
@@ -32,6 +32,7 @@ export async function showReview(context, container, operation, onBack, isRepeat
   const preview = await map.markErrors(api.send(request.method, request.path, request.body, { query }));
   // This follows the dry run, so it includes every change that the preview does.
   const herd = operation.herd && (await api.get(["herds", operation.herd.id], { move_limit: 1 }));
+  await operation.checkPreview?.(preview);
   if (!container.isConnected) return;
 
   async function saveOperation(_, saveOnce) {

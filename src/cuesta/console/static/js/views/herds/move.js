@@ -38,6 +38,7 @@ export function createMoveView(context, herdId) {
       scheduled_moves: formData.get("later") ?? "keep", // A colleague may have planned some meanwhile.
     },
   });
+  const checkPreview = (formData, preview) => checkKeptMoves(context.api, herd.id, formData, preview);
   return createFenceFormView(
     context,
     { title: translate("Move {id}", herd), herd, returnRoute: ["herd", herd.id], buildRequest, checkPreview },
@@ -49,8 +50,10 @@ export function createMoveView(context, herdId) {
 }
 
 /** The API replaces a move at the same time even if the others are kept. */
-function checkPreview(formData, preview) {
-  const time = (preview.destination ?? preview).activate_at;
-  if (formData.get("later") === "keep" && preview.changes.dropped_moves.some((move) => move.activate_at === time))
+async function checkKeptMoves(api, herdId, formData, preview) {
+  const isAtSameTime = (move) => move.activate_at === (preview.destination ?? preview).activate_at;
+  if (formData.get("later") !== "keep" || !preview.changes.dropped_moves.some(isAtSameTime)) return;
+  // A pen that ends at that time also loses a move: the return to the herd's former fence.
+  if ((await api.get(["herds", herdId, "plan"])).moves.some(isAtSameTime))
     throw new Error(translate("Another move is planned at that time. Choose another time, or cancel that move."));
 }
