@@ -15,12 +15,21 @@ The token's id is derived from the caller and the idempotency key. A second secr
 differ, and otherwise 409. The secret of an accepted invitation is derived from its code instead of the signing key. The
 shared record of requests was not used, because it does not tell two callers apart.
 
-A token that an earlier release created has a random id. Its repetition is recognized only with the same signing key,
-and that stays open.
+A token of 0.3.0 or earlier has a random id. Its repetition is recognized by deriving the secret as that release did:
+0.2.0 serialized other fields, and both derived an accepted token from the signing key.
+
+## What stays open
+
+If the signing key has changed too, nothing links such a token to its idempotency key. A repetition and a new request
+with the same body then have the same inputs. Refusing both would deny a person's second device, so both create a token.
+
+Only a caller who may create that token anyway can cause this, by repeating a request across both the upgrade and the
+rotation. Both tokens are listed and logged, and nobody has the secret of the lost response. A repeated acceptance gets
+`invitation_used`.
 
 ## Cost
 
-An acceptance that is repeated across the upgrade gets `invitation_used`.
+Each creation and acceptance makes one more query.
 
 ## Tests
 

@@ -10,8 +10,7 @@ CUESTA_SIGNING_KEY, as `cuesta deploy rotate signing-key` and an installation do
 a client does whose answer was lost.
 Expected: the same secrets, or 409, and no further token.
 Bug: a second active token with another secret, and 401 invitation_used.
-CONTROL=1 restarts with the same key. `is_upgrade` replaces the rotation with an upgrade from
-0.2.0.
+CONTROL=1 restarts with the same key. With `release`, the restart is an upgrade from that release.
 """
 
 import os
@@ -26,8 +25,8 @@ from tests.reproductions.support.responses import send_request
 from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
 
 
-def find_violations(cluster, is_upgrade):
-    cluster.start_cluster(install_release("0.2.0") if is_upgrade and not IS_CONTROL else EXECUTABLE)
+def find_violations(cluster, release, is_key_rotated):
+    cluster.start_cluster(install_release(release) if release and not IS_CONTROL else EXECUTABLE)
     ranch = Ranch(cluster)
     headers = {"Idempotency-Key": uuid.uuid4().hex}
     code = ranch.call_api("POST", "/invitations", {"name": "bea"})["code"]
@@ -41,7 +40,7 @@ def find_violations(cluster, is_upgrade):
     creation, acceptance = send_requests()
     assert (creation[0], acceptance[0]) == (201, 200)
     cluster.stop_cluster()
-    if not (IS_CONTROL or is_upgrade):
+    if is_key_rotated and not IS_CONTROL:
         cluster.variables["CUESTA_SIGNING_KEY"] = os.urandom(32).hex()
     cluster.start_cluster()
     repeated_creation, repeated_acceptance = send_requests()
@@ -57,7 +56,16 @@ def find_violations(cluster, is_upgrade):
         yield f"the repeated acceptance got {repeated_acceptance[0]} {repeated_acceptance[1].get('code')}"
 
 
-@pytest.mark.parametrize("is_upgrade", [False, pytest.param(True, marks=mark_open_bug())])
-def test_token_retry_creates_second_token(is_upgrade):
+@pytest.mark.parametrize(
+    ("release", "is_key_rotated"),
+    [
+        (None, True),
+        ("0.2.0", False),
+        ("0.3.0", False),
+        ("0.4.0", True),
+        pytest.param("0.3.0", True, marks=mark_open_bug()),
+    ],
+)
+def test_token_retry_creates_second_token(release, is_key_rotated):
     with create_cluster() as cluster:
-        assert_no_violations(find_violations(cluster, is_upgrade))
+        assert_no_violations(find_violations(cluster, release, is_key_rotated))

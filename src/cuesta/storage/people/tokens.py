@@ -122,6 +122,14 @@ async def find_tokens(database: Database, token_hash: bytes) -> list[TokenRecord
     return [TokenRecord(*row) for row in await database.fetch(query, token_hash)]
 
 
+async def is_secret_stored(database: Database, secret_hash: bytes) -> bool:
+    return bool(
+        await database.fetch(
+            "SELECT 1 FROM tokens WHERE token_hash = $1 OR invitation_hash = $1", secret_hash
+        )
+    )
+
+
 async def list_tokens(
     database: Database, ranch_id: str | None, after: str = "", limit: int | None = None
 ) -> list[TokenRecord]:

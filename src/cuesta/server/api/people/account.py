@@ -9,7 +9,7 @@ from cuesta.schema.people import Access, CreatedToken, Device, Identity, Invitat
 from cuesta.server.api.access import TOKEN_PREFIX, Accesses, UnauthorizedError, hash_token, read_bearer_token
 from cuesta.server.api.attempts import IdempotencyKey
 from cuesta.server.api.context import Context
-from cuesta.server.api.people.tokens import INVITATION_PREFIX, derive_secret
+from cuesta.server.api.people.tokens import INVITATION_PREFIX, derive_secret, select_secret
 from cuesta.server.api.problems import ProblemError
 from cuesta.server.api.route_class import InvitationRoute, create_router
 from cuesta.storage.people import devices, invitations, tokens
@@ -91,6 +91,9 @@ async def accept_invitation(
         raise UnauthorizedError("the invitation has expired", "invitation_expired")
     # The code and the key suffice to request this secret again, so it need not depend on the signing key.
     secret = derive_secret(code.encode(), TOKEN_PREFIX, key)
+    secret = await select_secret(
+        context, secret, derive_secret(context.settings.signing_key, TOKEN_PREFIX, key, code)
+    )
     current_token_hash = hash_token(current_token) if current_token else None
     record = await invitations.accept_invitation(
         context.database,

@@ -4,6 +4,9 @@ import hmac
 import json
 import secrets
 from collections import defaultdict
+from functools import partial
+
+from pydantic_core import to_json
 
 from cuesta.schema.base import Page
 from cuesta.schema.people import (
@@ -22,6 +25,7 @@ from cuesta.server.api.paging import build_page
 from cuesta.storage.people import access_log, tokens
 
 INVITATION_PREFIX = "invitation_"
+_FIELDS_OF_RELEASE_0_2 = ("name", "role", "expires_at")
 
 _Request = TokenRequest | StaffTokenRequest
 
@@ -66,12 +70,26 @@ def derive_secret(root_key: bytes, prefix: str, idempotency_key: str | None, *in
     return prefix + hmac.digest(root_key, message.encode(), "sha256").hex()
 
 
+async def select_secret(context: ApiContext, secret: str, former_secret: str) -> str:
+    """`former_secret` is what an earlier release has stored, if it answered the request's first attempt."""
+    return (
+        former_secret
+        if await tokens.is_secret_stored(context.database, hash_token(former_secret))
+        else secret
+    )
+
+
 async def _save_token(
     context: ApiContext, caller: Access, ranch_id: str | None, request: _Request, key: str | None, prefix: str
 ) -> tuple[Token, str]:
-    secret = derive_secret(
-        context.settings.signing_key, prefix, key, caller.token_id, ranch_id, request.model_dump_json()
+    derive_from_body = partial(
+        derive_secret, context.settings.signing_key, prefix, key, caller.token_id, ranch_id
     )
+    secret = derive_from_body(request.model_dump_json())
+    if request.device_name is None:
+        values = request.model_dump(mode="json")
+        former_body = to_json({name: values[name] for name in _FIELDS_OF_RELEASE_0_2}).decode()
+        secret = await select_secret(context, secret, derive_from_body(former_body))
     # An owner cannot extend their own access by creating a token.
     expires_at = min(filter(None, (request.expires_at, caller.expires_at)), default=None)
     token = tokens.NewToken(
