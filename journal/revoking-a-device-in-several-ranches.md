@@ -26,3 +26,14 @@ A stream checked its token only when it opened, and lasted 30 s. It now checks b
 query for each stream and batch.
 
 The tests are in `tests/api/test_devices.py`, including one in which an owner poses as the person.
+
+## Who can do what
+
+| Under default settings | Can |
+|---|---|
+| Whoever has Eva's unlocked phone | Act in B with her role, until it is revoked there. |
+| Eva, on any device that has B; an owner of B; a manager | Revoke the phone in B at once. |
+| An owner of A, or a device that has only A | Revoke it in A, and learn or change nothing in B. |
+
+`test_a_revocation_reaches_a_ranch_that_the_new_device_lacks` is the expected failure. Its requests are those of
+`test_an_owner_who_poses_as_a_person_ends_no_access_to_another_ranch`, which needs the opposite answer, so no server can pass both.

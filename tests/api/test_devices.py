@@ -3,6 +3,8 @@
 import asyncio
 import time
 
+import pytest
+
 from cuesta.cluster.tasks import wait_until
 from cuesta.storage.gateways.links import GatewayContact, write_gateway_contacts
 from cuesta.storage.people.tokens import NewToken, save_token
@@ -168,6 +170,16 @@ async def test_a_revocation_reaches_another_ranch_when_the_new_device_joins_it(s
     replacement = (await join_by_invitation(server, other_ranch, "viewer", replacement))["token"]
     assert await get_roles(server, phone["token"]) == await get_roles(server, finder) == {}
     assert await get_roles(server, replacement) == {ranch.id: "farmer", other_ranch.id: "viewer"}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="An owner who poses as the person sends the same."
+)
+async def test_a_revocation_reaches_a_ranch_that_the_new_device_lacks(server, ranch, other_ranch):
+    first, phone = await join_both(server, ranch, other_ranch)
+    replacement = (await join_by_invitation(server, ranch, "farmer"))["token"]
+    await revoke_device(server, replacement, first)
+    assert await get_roles(server, phone["token"]) == {}
 
 
 async def test_an_owner_who_poses_as_a_person_ends_no_access_to_another_ranch(server, ranch, other_ranch):
