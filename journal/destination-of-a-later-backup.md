@@ -27,3 +27,6 @@ None.
 
 Three tests in `tests/storage/test_access_after_restores.py`, and both seeds in `tests/restores/test_sequences.py`. The
 random sequences now exempt a removed destination, and require the latest address that either database has.
+
+A search with 1,169 restore steps then failed for seeds 5036 and 5041. In each, the check required a role or a save that
+neither database had. It now requires exactly the latest one that either has, as the manual does.

@@ -27,6 +27,7 @@ class Installation:
         self._directory, self._run_guide = directory, run_guide
         self._roles = {}  # The key is the person's id.
         self._services = {}  # The key is the qualified name. Each save has a unique service.
+        self._changes = {}  # This has a person's id or a qualified name, and the new value, by log entry.
         self.backup_paths, self.codes = [], []
         self._revoked_ids, self._ended_ids, self._used_codes, self._removed_names = set(), set(), set(), set()
 
@@ -63,14 +64,25 @@ class Installation:
         valid_ids = set(await self.list_valid_tokens())
         await set_role(self.database, self.ranch_id, token.person_id, role, None, None)
         self._roles[token.person_id] = role
+        if role != token.role:
+            await self._record_change(token.person_id, role)
         ended_ids = valid_ids.difference(await self.list_valid_tokens())
         self._revoked_ids |= ended_ids
         self._ended_ids |= ended_ids
 
-    async def compare_roles(self):
-        """Return whether each token has the role that its person was last given, by its id."""
+    async def _record_change(self, key, value):
+        [(entry_id,)] = await self.database.fetch("SELECT max(entry_id) FROM access_log")
+        self._changes[entry_id] = key, value
+
+    async def _fetch_known_values(self):
+        """Return each latest role and service whose change no restore has lost."""
+        entry_ids = {row[0] for row in await self.database.fetch("SELECT entry_id FROM access_log")}
+        return dict(change for entry_id, change in self._changes.items() if entry_id in entry_ids)
+
+    async def compare_roles(self, roles):
+        """Return whether each token has its person's role of `roles`, by its id."""
         rows = await self.database.fetch("SELECT token_id::text, person_id::text, role FROM tokens")
-        return {token_id: self._roles.get(person_id, role) == role for token_id, person_id, role in rows}
+        return {token_id: roles.get(person_id, role) == role for token_id, person_id, role in rows}
 
     async def create_token(self, name, creator=None, is_invitation=False):
         self.codes.append(secret := f"secret {len(self.codes)}".encode())
@@ -97,6 +109,7 @@ class Installation:
         address = destinations.Address(name, uuid.uuid4().hex[:8], None)
         await destinations.put_destination(self.database, change, address, settings, True)
         self._services[f"{self.ranch_id}/{name}"] = address.service
+        await self._record_change(f"{self.ranch_id}/{name}", address.service)
         self._removed_names.discard(f"{self.ranch_id}/{name}")
 
     async def remove_destination(self, name):
@@ -105,12 +118,11 @@ class Installation:
             await destinations.delete_destination(self.database, change)
             self._removed_names.add(f"{self.ranch_id}/{name}")
 
-    async def check_saved_destinations(self):
+    async def check_saved_destinations(self, known_values):
         """A destination that was not removed has its latest address, unless no database has that save."""
-        rows = await self.database.fetch("SELECT details ->> 'service' FROM access_log")
         records = await destinations.list_destinations(self.database, self.ranch_id, "", 99)
         expected = {service for name, service in self._services.items() if name not in self._removed_names}
-        assert expected & {row[0] for row in rows} <= {each.service for each in records}
+        assert expected & set(known_values.values()) <= {each.service for each in records}
 
     async def list_destinations(self):
         """Return whether each destination gets alerts, by its qualified name."""
@@ -138,20 +150,23 @@ class Installation:
 
     async def replace_database(self, path, fleet_key):
         valid_tokens, has_alerts = await self.list_valid_tokens(), await self.list_destinations()
-        had_role = await self.compare_roles()
+        entries = await self.database.fetch("SELECT entry_id FROM access_log")
         await restore_backup(self.database, path, replace=True, fleet_key=fleet_key)
         active_ids = {token.id for token in valid_tokens.values() if token.status == "active"}
         assert active_ids <= set(await self.list_valid_tokens())
-        # An earlier restore can have brought back a removed destination, as a suspended one.
-        assert has_alerts.keys() - (await self.list_destinations()).keys() <= self._removed_names
-        await self.check_saved_destinations()
-        for token_id, has_role in (await self.compare_roles()).items():
-            assert has_role or not had_role.get(token_id)
+        assert set(entries) <= set(await self.database.fetch("SELECT entry_id FROM access_log"))
+        known_values = await self._fetch_known_values()
+        # An earlier restore can have undone a removal, and can have lost the save that followed it.
+        for name in has_alerts.keys() - (await self.list_destinations()).keys():
+            assert not has_alerts[name]
+            assert name in self._removed_names or known_values[name] != self._services[name]
+        await self.check_saved_destinations(known_values)
+        assert all((await self.compare_roles(known_values)).values())
 
     async def finish_restore(self):
         await backdate_airtime_loss(self.database, datetime.fromtimestamp(0, UTC))
         outdated_ids = {
-            token_id for token_id, has_role in (await self.compare_roles()).items() if not has_role
+            token_id for token_id, has_role in (await self.compare_roles(self._roles)).items() if not has_role
         }
         answers = [
             " ".join(str(number) for number, row in enumerate(rows, 1) if row[0] in ended) or "none"
