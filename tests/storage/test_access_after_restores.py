@@ -13,7 +13,7 @@ from cuesta.storage.maintenance.restored_destinations import (
 from cuesta.storage.maintenance.restored_tokens import list_suspended_tokens, reinstate_tokens
 from cuesta.storage.maintenance.schema import MIGRATION_DIRECTORY
 from cuesta.storage.notifications import destinations
-from cuesta.storage.people.access_changes import set_role
+from cuesta.storage.people.access_changes import revoke_token, set_role
 from cuesta.storage.people.access_log import list_entries
 from cuesta.storage.people.tokens import log_token_changes
 from tests.restores.access import ACCESS_WEIGHTS, Installation
@@ -51,6 +51,27 @@ async def test_ended_token_takes_its_descendants_with_it(installation, restores_
     await installation.revoke_token(ana)
     await installation.restore_backup(earlier_path if restores_earlier_backup_first else path, True)
     await installation.restore_backup(path)
+
+
+@pytest.mark.parametrize("is_demoted", [False, True])
+async def test_later_backup_ends_what_a_reinstated_token_has_created(installation, is_demoted):
+    database = installation.database
+    ana = await installation.create_token("Ana")
+    phone = await installation.create_token("Ana", ana)
+    earlier_path = await installation.write_backup()
+    if is_demoted:
+        await installation.set_role(ana, "viewer")
+    else:
+        await revoke_token(database, installation.ranch_id, ana.id, caller_id=phone.id)
+    path = await installation.write_backup()
+    await installation.drop_schemas()
+    await restore_backup(database, earlier_path, replace=False, fleet_key=FLEET_KEY)
+    await reinstate_tokens(database, [ana.id, phone.id])
+    await installation.create_token("second-script", await installation.create_token("script", ana))
+    phone_script = await installation.create_token("phone-script", phone)
+    await restore_backup(database, path, replace=True, fleet_key=FLEET_KEY)
+    expected_ids = {phone.id, ana.id if is_demoted else phone_script.id}
+    assert set(await installation.list_valid_tokens()) == expected_ids
 
 
 async def test_used_invitation_stays_unusable_after_a_second_restore(installation):

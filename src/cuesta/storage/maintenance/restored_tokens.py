@@ -45,6 +45,28 @@ async def suspend_unknown_tokens(connection: Connection, replaced: ReplacedRows 
         await list_exposed_token_ids(connection, revoked_ids),
     )
     await connection.execute(_APPLY_LATEST_ROLES)
+    await _revoke_added_descendants(connection, replaced, unrevoked_ids)
+
+
+async def _revoke_added_descendants(
+    connection: Connection, replaced: ReplacedRows, kept_ids: set[str]
+) -> None:
+    """Extend the backup's revocations and role changes to the tokens that only `replaced` has.
+
+    `kept_ids` are valid in the backup, such as a new device that has revoked its creator.
+    """
+    rows = await connection.fetch(
+        """SELECT child.token_id::text, creator.token_id::text
+        FROM json_populate_recordset(NULL::tokens, $1::text::json) replaced
+        JOIN tokens creator USING (token_id) JOIN tokens child ON child.created_by = creator.token_id
+        WHERE creator.role <> replaced.role AND child.person_id <> creator.person_id
+            OR creator.revoked_at IS NOT NULL AND NOT creator.is_suspended
+                AND (replaced.revoked_at IS NULL OR replaced.is_suspended)""",
+        replaced.content,
+    )
+    exposed_ids = await list_exposed_token_ids(connection, [row[1] for row in rows])
+    child_ids = {row[0] for row in rows}.intersection(exposed_ids) - kept_ids
+    await revoke_with_descendants(connection, list(child_ids), None)
 
 
 async def list_suspended_tokens(database: Database) -> list[SuspendedToken]:
