@@ -2,9 +2,13 @@
 
 import time
 
+import pytest
+
+from cuesta.storage.collars.changes import load_ranch
 from cuesta.storage.edits.rollouts import list_ranches_to_check
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from cuesta.storage.maintenance.retention import prune_history
+from tests.support.api import HERD_ID, allocate_dev_euis
 from tests.support.plans import DAY_S
 from tests.support.risks import BETWEEN_A_AND_B
 from tests.support.storage import FLEET_KEY
@@ -141,6 +145,38 @@ async def test_a_collar_that_reports_a_lost_fence_and_dies_stops_blocking_its_he
     await farmer.cancel(move, refusal="unknown_version")
     farmer.set_day(2)
     await farmer.cancel(move)
+
+
+@pytest.mark.parametrize("has_lost_fence", [True, False])
+@pytest.mark.parametrize("operation", ["registration", "replacement"])
+async def test_a_collar_that_enters_service_gets_the_restored_fence_only_without_a_later_one(
+    farmer, collars, tmp_path, operation, has_lost_fence
+):
+    [dev_eui] = allocate_dev_euis(1)
+    request = {
+        "registration": ("/collars", {"collars": [{"dev_eui": dev_eui, "herd_id": HERD_ID}]}),
+        "replacement": (f"/collars/{collars[0]}/replace", {"dev_eui": dev_eui}),
+    }[operation]
+    await write_backup(farmer.ranch.database, tmp_path / "backup.zip", FLEET_KEY)
+    await farmer.move("B")
+    if has_lost_fence:
+        await farmer.post(*request)
+    await farmer.deliver()
+    await restore_backup(farmer.ranch.database, tmp_path / "backup.zip", replace=True, fleet_key=FLEET_KEY)
+    await farmer.post(*request)
+
+    async def is_withheld():
+        records = (await load_ranch(farmer.ranch.database, farmer.ranch.id, FLEET_KEY)).collars
+        [record] = [each for each in records if each.dev_eui == dev_eui]
+        return record.assignments[0].version <= record.restored_version
+
+    assert await is_withheld()
+    farmer.set_day(1)
+    version = farmer.devices[dev_eui].active.version if has_lost_fence else 0
+    await farmer.ranch.report_contact(dev_eui, reported_version=version, reported_stored_version=0)
+    assert await is_withheld() == has_lost_fence
+    await farmer.move("B")
+    assert not await is_withheld()
 
 
 async def test_a_herd_edit_warns_that_it_sends_a_restored_pen_again(farmer, collars, tmp_path):

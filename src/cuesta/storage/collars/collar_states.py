@@ -21,10 +21,10 @@ JOIN_CONTACTS = """
 """
 
 RESTORED_AT = "(SELECT counter_floor / 1e6::float8 FROM installation)"  # This is 0 without a restore.
-# This is true for a collar of a restored backup, until it confirms a version from after the restore.
+# This is true for a collar of a restored backup or plan, until it confirms a version from after the restore.
 IS_RESTORED = f"""(
     confirmed_version <= (SELECT version_floor FROM installation)
-    AND (confirmed_version > 0 OR registered_at < {RESTORED_AT})
+    AND (confirmed_version > 0 OR restored_version > 0 OR registered_at < {RESTORED_AT})
 )"""
 AWAITS_REPORT = f"""(
     {IS_RESTORED} AND (reported_version IS NULL OR reported_stored_version IS NULL

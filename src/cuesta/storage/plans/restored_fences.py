@@ -6,6 +6,7 @@ one only to a collar whose reports show no lost version (journal/collars-after-a
 """
 
 from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from cuesta.domain.change_sets import ChangeKind, ChangeSet
@@ -53,13 +54,13 @@ async def protect_lost_versions(
     collars = await _fetch_uncertain_collars(
         ranch, set(versions).difference(*(each.dev_euis for each in fences))
     )
-    if not collars:
+    withheld = _select_entering_versions(after, versions, ranch.version_floor)
+    if not (collars or withheld):
         return []
     is_immediate_edit = kind in ("edit", "transit") and bool(fences)
     blocking = []
     warned = defaultdict(list)
-    withheld: dict[str, int] = {}
-    for cohort in after.cohorts:
+    for cohort in (each for each in after.cohorts if each.cohort_id):
         origin, herd_id = before.get_origin(cohort), after.get_herd_of(cohort).herd_id
         moves = _list_pending_moves(after, cohort)
         has_new_moves = moves != _list_pending_moves(before, origin)
@@ -74,8 +75,7 @@ async def protect_lost_versions(
             if is_due_reissued and is_immediate_edit:
                 warned[herd_id].append(dev_eui)
                 continue
-            # A collar without a `cohort_id` is entering service, and had no way to report.
-            if is_due_reissued and kind and blocks_operations and cohort.cohort_id:
+            if is_due_reissued and kind and blocks_operations:
                 blocking.append(dev_eui)
             if is_unchosen and has_new_moves and has_restored_moves:
                 warned[herd_id].append(dev_eui)
@@ -86,13 +86,30 @@ async def protect_lost_versions(
         await lock_collars(ranch.connection, list(versions))
         await ranch.connection.executemany(
             """UPDATE collars SET restored_version = $2 FROM installation
-            WHERE dev_eui = $1 AND ($2 > version_floor OR $2 < restored_version)""",
+            WHERE dev_eui = $1 AND confirmed_version <= version_floor
+                AND ($2 > version_floor OR $2 < restored_version)""",
             withheld.items(),
         )
     return [
         Finding(Risk("restores_fences", "caution"), herd_id, None, frozenset(dev_euis))
         for herd_id, dev_euis in warned.items()
     ]
+
+
+def _select_entering_versions(
+    state: PlanState, versions: Mapping[str, Sequence[int]], version_floor: int
+) -> dict[str, int]:
+    """Return the `restored_version` of each collar that enters service with a due move from the backup.
+
+    The restore can have lost an earlier registration of that collar, together with its fences.
+    """
+    selected: dict[str, int] = {}
+    for cohort in (each for each in state.cohorts if version_floor and not each.cohort_id):
+        keys = [step.move.key for step in state.list_steps(cohort)]
+        if keys[0] <= version_floor:
+            index = -1 if max(keys) <= version_floor else 0
+            selected |= {dev_eui: versions[dev_eui][index] for dev_eui in cohort.dev_euis & versions.keys()}
+    return selected
 
 
 def _list_pending_moves(state: PlanState, cohort: Cohort) -> list[tuple[float, int]]:
