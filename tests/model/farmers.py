@@ -19,6 +19,7 @@ from cuesta.checker.model.state import RefusalError, UnspecifiedError
 from cuesta.checker.model.transitions import apply_operation
 from cuesta.client.transport import Request
 from cuesta.simulator.operations.translation import get_geometry, parse_warnings
+from tests.model.conflicts import list_changed_herds, may_restore_fence
 from tests.model.containment import check_needless_warnings
 from tests.model.suspensions import check_lost_pens
 from tests.model.world import SHAPES
@@ -35,6 +36,17 @@ def predict_model(model, step):
 
 def add_query(request, **query):
     return replace(request, query={**request.query, **query})
+
+
+def _get_target_label(operation):
+    return getattr(operation, "change_label", getattr(operation, "edit_name", "")).partition(".")[0]
+
+
+def _names_release(model, operation):
+    """Return whether `operation` undoes a release, or the undo of one."""
+    change = isinstance(operation, operations.Undo) and model.changes.get(_get_target_label(operation))
+    deltas = change.deltas.values() if change else ()
+    return any(move.release_label for added, dropped in deltas for move in added + dropped)
 
 
 def _list_risks(reply):
@@ -67,6 +79,7 @@ class Farmers:
     async def operate(self, step):
         request = self.build_request(step)
         if step.mode in ("reviewed", "import"):
+            has_unwritten_contacts = self.world.has_unwritten_contacts
             reply = review = await self.send_request(step, add_query(request, dry_run="true"))
             if any(row["status"] == "unusable" for row in review.json.get("rows", ())):
                 reply.refusal = "unusable_row"  # The farmer does not approve such an import.
@@ -74,8 +87,8 @@ class Farmers:
                 ranch = self.world.ranches[step.ranch_index]
                 _check_returned_plan(ranch, predict_model(ranch.model, step), step, review)
                 reply = await self._save_reviewed(step, request, review)
-                if reply.refusal == "plan_changed":
-                    reply = await self._review_new_risks(step, request, review)
+                if reply.refusal == "plan_changed" and has_unwritten_contacts:
+                    reply = await self._repeat_review(step, request, review)
         else:
             reply = await self.send_request(step, request)
         if step.mode == "repeated" and not reply.refusal:
@@ -123,6 +136,7 @@ class Farmers:
             await perform_step(step.other)
             body = json.dumps(json.loads(request.body) | {"expected_version": version}).encode()
             reply = await self.send_request(reviewed, replace(request, body=body))
+            is_conflict = reply.refusal == "stale_version" and key in list_changed_herds(before, ranch.model)
             if not reply.refusal:
                 expected_moves = before.list_live_moves(key)
                 require_equal(
@@ -130,9 +144,13 @@ class Farmers:
                 )
         else:
             await perform_step(step.other)
-            predict_model(ranch.model, reviewed)
+            herd_keys = list_changed_herds(before, predict_model(before, reviewed))
+            herd_keys |= list_changed_herds(ranch.model, predict_model(ranch.model, reviewed))
+            is_outdated = not herd_keys.isdisjoint(list_changed_herds(before, ranch.model))
             reply = await self._save_reviewed(reviewed, request, review)
-        is_conflict = reply.refusal in ("plan_changed", "stale_version") and ranch.model is not before
+            is_conflict = reply.refusal == "plan_changed" and is_outdated
+            if reply.refusal == "plan_changed" and not is_outdated:
+                reply = await self._repeat_review(reviewed, request, review)
         return None if is_conflict else self.record_replies([(reviewed, reply)])
 
     def build_request(self, step):
@@ -170,6 +188,8 @@ class Farmers:
         except MismatchError as error:
             other = other_step.operation
             is_urgent = isinstance(other, _URGENT_TYPES) or getattr(other, "urgent", False)
+            model = self.world.ranches[other_step.ranch_index].model
+            is_urgent |= _names_release(model, other)
             if not (is_urgent and error.subject == "status 503 outcome_unknown"):
                 raise
         self.world.counts["preempted commits"] += 1
@@ -184,10 +204,14 @@ class Farmers:
             require_equal("saved changes differ from the dry run", "the response", actual, expected)
         return reply
 
-    async def _review_new_risks(self, step, request, review):
-        """A report that the node has written since `review` can add a risk, which needs another review."""
+    async def _repeat_review(self, step, request, review):
+        """A report can add a risk to `review`, and a change of a copied herd can alter its result."""
         new_review = await self.send_request(step, add_query(request, dry_run="true"))
-        if _list_risks(new_review) <= _list_risks(review):
+        if new_review.refusal:
+            return new_review
+        parse_change_set = self.world.ranches[step.ranch_index].translator.parse_change_set
+        old, new = (parse_change_set(each.json["changes"]) for each in (review, new_review))
+        if old == new and _list_risks(new_review) <= _list_risks(review):
             raise MismatchError("plan_changed without a new risk", f"{review.json}, then {new_review.json}")
         self.world.counts["reviews of a new risk"] += 1
         return await self._save_reviewed(step, request, new_review)
@@ -229,17 +253,13 @@ class Farmers:
     def _is_optional_refusal(self, model, step, refusal):
         """Return whether the manual permits this refusal, although it may not require it."""
         operation = step.operation
-        label = getattr(operation, "change_label", getattr(operation, "edit_name", "")).partition(".")[0]
-        if refusal == "plan_changed" and label in model.changes and step.mode != "reviewed":
-            later_changes = list(model.changes.values())[model.changes[label].sequence + 1 :]
-            has_other_author = any(change.author != step.author for change in later_changes)
-            return has_other_author and getattr(operation, "scheduled_moves", None) == "cancel"
+        label = _get_target_label(operation)
         if refusal == "unknown_version":
             is_edit = isinstance(operation, operations.SaveEdit)
             applies_now = is_edit and (operation.activate_at_s or 0) <= model.now_s
             is_exempt = applies_now or isinstance(operation, operations.ReleaseRanch)
-            collars = self.world.ranches[step.ranch_index].collars.values()
-            return not is_exempt and any(map(self.world.has_restored_fence, collars))
+            ranch = self.world.ranches[step.ranch_index]
+            return not is_exempt and may_restore_fence(self.world, ranch, model, predict_model(model, step))
         if refusal == "not_found":
             return self._change_times_s.get(label, inf) <= self.world.prune_cutoff_s
         is_latest = label == next(reversed(model.changes), None)

@@ -5,6 +5,7 @@ from math import inf
 
 from cuesta.checker.model.comparison import MismatchError, check_herds, require_equal, require_fence
 from cuesta.simulator.operations.translation import get_geometry
+from tests.model.conflicts import is_restore_recent, list_changed_herds, may_be_silent
 from tests.model.stored_moves import check_stored_moves
 from tests.model.suspensions import check_suspended_moves
 from tests.model.world import SHAPES
@@ -30,6 +31,7 @@ async def check_ranch(world, ranch):
     ranch.collars = {collar["dev_eui"]: collar for collar in collars}
     ranch.herds = {herd["id"]: herd for herd in herds}
     ranch.checked_change_count = len(model.changes)
+    changed_herd_keys, ranch.checked_model = list_changed_herds(ranch.checked_model, model), model
     check_herds(model, ranch.translator.parse_herds(herds), SHAPES)
     check_suspended_moves(ranch)
     ranch.translator.record_copied_ids(model, herds)
@@ -42,7 +44,7 @@ async def check_ranch(world, ranch):
     for name, collar in ranch.collars.items():
         if collar["last_contact_at"]:
             ranch.judge.record_contact(name)
-        _check_lost_version(world, ranch, name, previous_collars.get(name))
+        _check_lost_version(world, ranch, name, previous_collars.get(name), changed_herd_keys)
         _check_unchosen_versions(world, ranch, name)
         await _check_plan(world, ranch, name)
         _check_collar(world, model, name, collar)
@@ -61,7 +63,7 @@ async def check_ranch(world, ranch):
             await _recheck_herd(world, ranch, herd["id"])
 
 
-def _check_lost_version(world, ranch, name, previous):
+def _check_lost_version(world, ranch, name, previous, changed_herd_keys):
     """A collar keeps a version that a restore has lost, until another move is due or it needs a repair."""
     model = ranch.model
     collar = ranch.collars[name]
@@ -75,7 +77,9 @@ def _check_lost_version(world, ranch, name, previous):
     [previous_move, *later_moves], _ = ranch.checked_plans[name]
     is_unchanged = move == previous_move and all(each.time_s > model.now_s for each in later_moves)
     if is_unchanged and world.devices[name].faults.isdisjoint({"storage_lost", "wrong_clock"}):
-        if "silent" not in collar["flags"] + previous["flags"]:
+        # Only an operation on its herd can assign the due fence again, once the collar has stopped blocking.
+        is_unblocked = may_be_silent(world, name) and not is_restore_recent(world)
+        if not (is_unblocked and model.collars[name].herd_key in changed_herd_keys):
             require_equal("due_version after a restore", name, collar["due_version"], previous["due_version"])
         elif collar["due_version"] != previous["due_version"]:
             world.withheld_versions.add((name, collar["due_version"]))

@@ -50,6 +50,7 @@ class Ranch:
     collars: dict = field(default_factory=dict)  # These are the collars as the API last listed them.
     herds: dict = field(default_factory=dict)  # These are the herds as the API last listed them.
     checked_change_count: int = 0  # This was the number of changes at the time of the last listing.
+    checked_model: RanchModel = field(default_factory=RanchModel)  # This was the state at that time.
     judge: ContainmentJudge = field(default_factory=lambda: ContainmentJudge(SHAPES))
     escapes: list = field(default_factory=list)  # This holds the collar and the time of each reported escape.
     events: list = field(default_factory=list)  # These events have been read.
@@ -59,6 +60,15 @@ class Ranch:
     restored_release_count: int = 0  # The latest restore brought back this many `ranch_released` events.
     # This maps each collar to the inputs of its last compared plan.
     checked_plans: dict = field(default_factory=dict)
+
+
+def list_unmoved_collars(before, after):
+    """List the collars that have the same due move in both models."""
+    return [
+        name
+        for name in before.collars.keys() & after.collars.keys()
+        if len({each.get_due_move(each.collars[name], each.now_s).name for each in (before, after)}) == 1
+    ]
 
 
 class World:
@@ -131,7 +141,11 @@ class World:
         """Record that the operation which got `response` has made `model` the state of `ranch`."""
         warnings = parse_warnings(response, self.epoch)
         if "changes" in response:
-            self.announced_names.update(*(each["dev_euis"] for each in response["changes"]["fences"]))
+            names = {name for each in response["changes"]["fences"] for name in each["dev_euis"]}
+        else:  # An import lists each collar's new herd instead.
+            names = model.collars.keys() - list_unmoved_collars(ranch.model, model)
+        # A response cannot say which fence a collar that enters service has had since the backup.
+        self.announced_names.update(names & ranch.model.collars.keys())
         self.traces.record_operation(model, next(reversed(model.changes)), warnings)
         ranch.judge.record_operation(ranch.model, model, warnings)
         self.set_model(ranch, model)

@@ -1,0 +1,60 @@
+"""Predicts when the manual permits 409 `plan_changed`, `stale_version` and `unknown_version`."""
+
+from cuesta.checker.model.undo import copy_without_releases
+from tests.model.world import list_unmoved_collars
+
+SILENCE_S = 1800  # This is also the time for which a restore awaits reports.
+
+
+def _summarize_herds(model):
+    resumed = copy_without_releases(model)
+    summaries = {}
+    for herd_id, herd_key in model.herd_keys.items():
+        names = sorted(model.list_members(herd_id))
+        keys = [herd_key, *(model.collars[name].timeline_key for name in names)]
+        moves = [each.list_live_moves(key) for key in keys for each in (model, resumed)]
+        summaries[herd_key] = herd_id, names, moves
+    return summaries
+
+
+def list_changed_herds(before, after):
+    """Return the keys of the herds whose id, collars, or due, pending or suspended moves differ."""
+    old, new = _summarize_herds(before), _summarize_herds(after)
+    return {key for key in old.keys() | new.keys() if old.get(key) != new.get(key)}
+
+
+def is_restore_recent(world):
+    return world.now_s - world.backend_lag_s <= world.restored_s + SILENCE_S
+
+
+def may_be_silent(world, name):
+    """An uplink with an old timestamp need not count as a contact."""
+    return all(
+        uplink.sent_s + min(uplink.clock_error_s, 0) <= world.now_s - SILENCE_S
+        for uplink in world.devices[name].delivered_uplinks
+    )
+
+
+def _may_block_operations(world, ranch, name):
+    collar = ranch.collars.get(name)
+    if collar and collar["confirmed_version"] > world.version_floor:
+        return False
+    if is_restore_recent(world) and not (collar and collar["has_due_fence"]):
+        return True
+    device = world.devices[name]
+    has_lost_version = device.has_foreign_versions or any(
+        max(uplink.report.confirmed_version, uplink.report.stored_version) > world.backup_versions[name]
+        for uplink in device.delivered_uplinks
+    )
+    return has_lost_version and world.now_s - world.backend_lag_s <= device.last_webhook_s + SILENCE_S
+
+
+def may_restore_fence(world, ranch, before, after):
+    """Return whether the operation can silently send the backup's fence to a collar with a later one."""
+    herd_keys = list_changed_herds(before, after)
+    return world.version_floor >= 0 and any(
+        before.collars[name].herd_key in herd_keys
+        and before.get_due_move(before.collars[name], before.now_s).sequence < ranch.restored_change_count
+        and _may_block_operations(world, ranch, name)
+        for name in list_unmoved_collars(before, after)
+    )
