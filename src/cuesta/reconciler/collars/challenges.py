@@ -46,6 +46,8 @@ def detect_storage_loss(
 
 def build_liveness_challenge(collar: CollarState, now: float) -> bytes | None:
     """Return the payload of a challenge if the latest report would end an escape or make a herd ready."""
+    if collar.may_have_lost_storage():
+        return None  # Its answer would replace that to the storage challenge, before any active section.
     record, active = collar.record, collar.active
     may_have_returned = (
         record.is_escaped
