@@ -175,6 +175,17 @@ async def test_redrawn_or_deleted_paddock_marks_its_moves_until_they_are_updated
     assert await farmer.send("DELETE", "/paddocks/D") is None
 
 
+async def test_a_transit_move_keeps_the_paddock_of_the_move_that_it_replaces(farmer):
+    edit = await farmer.move("B", day=1)
+    await farmer.send(
+        "PUT", "/paddocks/B", {"name": "B", "geometry": make_polygon(make_rectangle(200, 0, 500, 200))}
+    )
+    await farmer.post(
+        "/transit-moves", {key: edit[key] for key in ("herd_id", "geometry", "paddock_name", "activate_at")}
+    )
+    assert "paddock_changed" in (await list_marks(farmer))[-1]
+
+
 async def test_postponement_counts_the_collars_that_store_an_imminent_move(farmer, collars):
     await save_plan(farmer, ["AB", "B"], first_day=0.01)
     await deliver_plan(farmer)

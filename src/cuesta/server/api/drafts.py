@@ -153,9 +153,15 @@ async def prepare_transit_move(
         starts_at = starts_at or choose_transit_start(herd.moves, drafter.now, ends_at)
         origin_move = get_transit_origin(herd.moves, drafter.now, starts_at or 0)
         origin = (await fetch_edit(ranch, origin_move.edit_id)).fence
+        replaced = await fetch_edits(
+            ranch, [move.edit_id for move in herd.moves if move.starts_at == ends_at]
+        )
 
     def build_drafts() -> list[EditDraft]:
         destination = drafter.build_draft(request)
+        for edit in replaced.values():  # Its paddock can have been redrawn or renamed since.
+            if edit.fence == destination.fence and destination.paddock_id is None:
+                destination = replace(destination, paddock_id=edit.paddock_id)
         fence = build_transit_fence(origin, destination.fence)
         if not request.confirm_hazard_crossing:
             check_transit_hazards(fence, [origin, destination.fence], drafter.hazards)
