@@ -185,3 +185,13 @@ async def test_a_transit_is_built_again_if_a_new_plan_has_no_fence_at_its_start(
     monkeypatch.setattr(edit_routes, "prepare_transit_move", prepare_before_other_edits)
     move = await farmer.move("C", day=2, path="/transit-moves")
     assert move["transit"]["activate_at"] > farmer.get_time(1.99).isoformat()
+
+
+@pytest.mark.parametrize(("day", "expected_fence"), [(2, "other"), (3, "A")])
+async def test_a_due_transit_fence_lasts_until_its_postponed_destination(farmer, day, expected_fence):
+    await farmer.move("B", day=1, path="/transit-moves")
+    for paddock, move_day in [("B", 2), ("C", day)]:
+        moves = [{"paddock_id": paddock, "activate_at": farmer.get_time(move_day).isoformat()}]
+        await farmer.send("PUT", "/herds/heifers/plan", {"moves": moves})
+    await farmer.move("D", day=4)
+    assert await farmer.get_herd_plan() == [expected_fence, "C", "D"]

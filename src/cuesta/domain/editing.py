@@ -25,6 +25,7 @@ from cuesta.domain.transits import (
     TransitBasis,
     TransitOutdatedError,
     drop_stale_transits,
+    extend_due_transit,
     get_transit_origin,
     link_transits,
     mark_transits,
@@ -143,7 +144,8 @@ def release_herds(state: PlanState, herd_keys: Set[str]) -> PlanState:
 
 
 def set_moves(state: PlanState, herd: Herd, moves: Iterable[Move]) -> PlanState:
-    return state.put_herds([replace(herd, moves=drop_stale_transits(sort_moves(moves), state.now))])
+    timeline = extend_due_transit(herd.moves, sort_moves(moves), state.now)
+    return state.put_herds([replace(herd, moves=drop_stale_transits(timeline, state.now))])
 
 
 def _build_match_key(move: Move, edit: EditDraft) -> tuple[object, ...]:

@@ -101,6 +101,21 @@ def link_transits(former_moves: Timeline, timeline: Timeline, new_keys: Containe
     )
 
 
+def extend_due_transit(former: Timeline, timeline: Timeline, now: float) -> Timeline:
+    """If `timeline` replaces a destination that was postponed in `former`, record its time in the transit."""
+    move = get_due_move(former, now)
+    old, new = (next(iter(list_pending_moves(each, now)), NO_MOVE) for each in (former, timeline))
+    if not (
+        move.transit
+        and move == get_due_move(timeline, now)
+        and old.fence_digest == move.transit.destination_digest != new.fence_digest
+        and move.transit.ends_at < new.starts_at <= old.starts_at
+    ):
+        return timeline
+    extended = structs.replace(move, transit=structs.replace(move.transit, ends_at=old.starts_at))
+    return tuple(extended if each == move else each for each in timeline)
+
+
 def drop_stale_transits(timeline: Timeline, now: float) -> Timeline:
     # Removing a transit fence changes the neighbours of the others, and can make an earlier one due again.
     while (index := _find_stale_transit(timeline, now)) is not None:

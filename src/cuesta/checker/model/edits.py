@@ -104,6 +104,18 @@ def _get_paddock_name(shape: str) -> str:
     return shape.removesuffix(operations.REDRAWN_SUFFIX)
 
 
+def record_postponed_destinations(before: RanchModel, ranch: RanchModel, keys: Iterable[str]) -> None:
+    """A due transit fence stays if its next move is no later than its destination was in `before`."""
+    for key in before.timelines.keys() & keys:
+        transit = before.get_current_move(key)
+        if transit == ranch.get_current_move(key) and transit in _list_unused_transits(ranch, key):
+            for old, new in zip(
+                before.list_pending_moves(key)[:1], ranch.list_pending_moves(key), strict=False
+            ):
+                if old.fence == transit.fence[-1:] and new.time_s <= old.time_s:
+                    ranch.postponed_destinations_s[transit.name] = old.time_s
+
+
 def drop_unused_transits(ranch: RanchModel, keys: Iterable[str]) -> None:
     for key in keys:
         while unused := _list_unused_transits(ranch, key):
@@ -120,7 +132,8 @@ def _list_unused_transits(ranch: RanchModel, key: str) -> list[Move]:
         if move.time_s > ranch.now_s:
             is_used = has_destination and previous.fence == move.fence[:-1]
         else:
-            is_used = has_destination or (following is not NO_MOVE and following.time_s <= move.destination_s)
+            end_s = ranch.postponed_destinations_s.get(move.name, move.destination_s)
+            is_used = has_destination or (following is not NO_MOVE and following.time_s <= end_s)
         if not is_used:
             unused.append(move)
     return unused

@@ -41,6 +41,7 @@ def apply_operation(
     ranch = replace(before.copy(), author=author, delivered_moves=frozenset(), suspended_drops=())
     _HANDLERS[type(operation)](ranch, operation)
     keys = [key for key, moves in ranch.timelines.items() if moves != before.timelines.get(key, ())]
+    edits.record_postponed_destinations(before, ranch, keys)
     edits.drop_unused_transits(ranch, keys)
     if not is_reviewed:
         undo.protect_later_moves(before, ranch, operation)
