@@ -105,6 +105,19 @@ async def test_undo_of_a_copy_of_the_releases_undo_releases_only_its_herd(farmer
     assert (await farmer.get("/release"))["herd_ids"] == ["cows"]
 
 
+@pytest.mark.parametrize("collection", ["edits", "changes"])
+async def test_restored_release_includes_only_the_herds_split_since_its_undo(farmer, collars, collection):
+    await farmer.post("/release")
+    await farmer.post("/herds", {"id": "cows", "dev_euis": collars[2:]})
+    undo = await farmer.post(f"/herds/{HERD_ID}/undo")
+    await farmer.post("/release/undo")
+    await farmer.post("/herds", {"id": "calves", "dev_euis": collars[:1]})
+    await farmer.post("/herds", {"id": "old-cows", "dev_euis": collars[2:]})
+    await farmer.post(f"/{collection}/{undo['id'] if collection == 'edits' else undo['changes']['id']}/undo")
+    assert (await farmer.get("/release"))["herd_ids"] == ["calves", HERD_ID]
+    assert await farmer.deliver() == [None, None, "A"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="An undo does not see suspended moves.")
 async def test_undo_of_its_edit_drops_a_suspended_move(farmer):
     edit = await farmer.move("B", day=1)

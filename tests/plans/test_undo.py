@@ -94,7 +94,9 @@ async def test_a_restored_release_suspends_a_colleagues_pen_only_after_a_review(
     path = f"/changes/{(await farmer.post('/release/undo'))['changes']['id']}/undo"
     await colleague.move("Pen", collars[:1])
     await farmer.post(path, refusal="plan_changed")
-    await farmer.post(path, expected_changes=(await farmer.post(path, dry_run="true"))["changes"]["digest"])
+    review = await farmer.post(path, dry_run="true")
+    assert ("drops_moves", "caution") in [(each["code"], each["severity"]) for each in review["warnings"]]
+    await farmer.post(path, expected_changes=review["changes"]["digest"])
     assert await farmer.get_herd_plan() == [None]
 
 

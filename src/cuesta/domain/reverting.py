@@ -79,10 +79,12 @@ def select_herd_part(patch: Patch, herd: Herd) -> tuple[TimelinePatch, list[Edit
     return structs.replace(part, removed_moves=moves), copies
 
 
+def has_undone_release(patch: Patch) -> bool:
+    return any(move.release_id for part in patch.herds.values() for move in part.removed_moves)
+
+
 def list_herds_to_release(state: PlanState, patch: Patch, herd_keys: Set[str]) -> set[str]:
-    """If `patch` undid a release, return those of `herd_keys` whose due move is from before that release."""
-    if not any(move.release_id for part in patch.herds.values() for move in part.removed_moves):
-        return set()
+    """Return those of `herd_keys` whose due move is from before the release that `patch` undid."""
     released_keys = {
         key
         for key in herd_keys & state.herds.keys()

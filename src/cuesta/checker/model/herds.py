@@ -119,10 +119,15 @@ def _add_herd(ranch: RanchModel, label: str, herd_id: str, source_key: str | Non
     for move in ranch.timelines[key]:
         if author := ranch.reassigning_authors.get(move.name.removeprefix(f"{key}/")):
             ranch.reassigning_authors[move.name] = author
-        if source_key and move.release_label:
-            release = ranch.changes[move.release_label]
-            delta = Delta(*map(copy_moves, release.deltas[source_key]))
-            ranch.changes[move.release_label] = release._replace(deltas=release.deltas | {key: delta})
+        if time_s := ranch.postponed_destinations_s.get(move.name.removeprefix(f"{key}/")):
+            ranch.postponed_destinations_s[move.name] = time_s
+    # A release, and the undo of one, also concern the herds that are split later.
+    release_labels = {move.release_label for move in ranch.timelines[key]}
+    for change_label, change in ranch.changes.items():
+        delta = change.deltas.get(source_key or "", Delta((), ()))
+        if change_label in release_labels or any(move.release_label for move in delta.dropped):
+            deltas = change.deltas | {key: Delta(*map(copy_moves, delta))}
+            ranch.changes[change_label] = change._replace(deltas=deltas)
 
 
 def _move_collars(ranch: RanchModel, herd_id: str, dev_euis: Sequence[str], confirms_removal: bool) -> None:

@@ -9,6 +9,7 @@ from cuesta.domain.editing import ScheduledMovePolicy
 from cuesta.domain.state import EditDraft, Herd, PlanState
 from cuesta.domain.timelines import list_pending_moves
 from cuesta.domain.transits import TransitBasis
+from cuesta.risk.warnings import Finding
 from cuesta.storage.collars.ear_tags import resolve_collars
 from cuesta.storage.edits.edit_records import fetch_edits
 from cuesta.storage.errors import InvalidInputError
@@ -79,11 +80,14 @@ async def release_ranch(ranch: LockedRanch, submission: Submission) -> Outcome:
 
 
 async def release_herds(
-    ranch: LockedRanch, submission: Submission, before: PlanState, herd_keys: Set[str]
+    ranch: LockedRanch,
+    submission: Submission,
+    before: PlanState,
+    herd_keys: Set[str],
+    findings: Sequence[Finding] = (),
 ) -> Outcome:
-    outcome = await save_change(
-        ranch, submission, "release", before, editing.release_herds(before, herd_keys)
-    )
+    after = editing.release_herds(before, herd_keys)
+    outcome = await save_change(ranch, submission, "release", before, after, known_findings=findings)
     details = {"author": submission.author}
     event = NewEvent(ranch.ranch_id, "ranch_released", ranch.now, None, outcome.edits[0].edit_id, details)
     await append_events(ranch.connection, [event])

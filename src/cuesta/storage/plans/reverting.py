@@ -69,19 +69,16 @@ async def undo_edit(
     change_id = await ranch.connection.fetchval(query, edit.change_id)
     patch = (await fetch_patches(ranch, [change_id])).get(change_id) or build_edit_patch(before, edit_id)
     herd_keys = {edit.herd_key} if edit.is_copy and edit.herd_key else _select_herds(before, patch, edit.kind)
-    if released_keys := reverting.list_herds_to_release(before, patch, herd_keys):
-        lost_moves = _list_moves_to_suspend(before, released_keys)
-        await _protect_later_moves(
-            ranch, submission, edit.change_id, lost_moves, expected_version is not None
-        )
-        return await release_herds(ranch, submission, before, released_keys)
+    is_reviewed = expected_version is not None
+    if reverting.has_undone_release(patch):
+        herd_keys = herd_keys if edit.is_copy else await _add_split_herds(ranch, before, change_id, herd_keys)
+        return await _repeat_release(ranch, submission, before, change_id, patch, herd_keys, is_reviewed)
     if edit.kind == "release":
         scheduled_moves = scheduled_moves or "keep"
     after = amending.revert_change(before, patch, herd_keys, scheduled_moves)
     lost_moves = _list_lost_transits(before, after)
     if scheduled_moves == "cancel":
         lost_moves += [(move.edit_id, move.starts_at) for move in compare_states(before, after).dropped_moves]
-    is_reviewed = expected_version is not None
     findings = await _protect_later_moves(ranch, submission, edit.change_id, lost_moves, is_reviewed)
     is_pending = (edit.activate_at or 0) > before.now
     draft = EditDraft(
@@ -98,11 +95,9 @@ async def undo_change(
     if (patch := (await fetch_patches(ranch, [change_id])).get(change_id)) is None:
         raise ConflictError(f"a change of kind {change.header.kind} cannot be undone", "not_undoable")
     before = await load_plans(ranch, herd_ids)
-    if released_keys := reverting.list_herds_to_release(before, patch, patch.herds.keys()):
-        await _protect_later_moves(
-            ranch, submission, change_id, _list_moves_to_suspend(before, released_keys)
-        )
-        return await release_herds(ranch, submission, before, released_keys)
+    if reverting.has_undone_release(patch):
+        herd_keys = await _add_split_herds(ranch, before, change_id, patch.herds.keys())
+        return await _repeat_release(ranch, submission, before, change_id, patch, herd_keys)
     after = amending.revert_change(before, patch, _select_herds(before, patch, change.header.kind), "keep")
     findings = await _protect_later_moves(ranch, submission, change_id, _list_lost_transits(before, after))
     draft = EditDraft(kind="undo", urgent=change.summary.is_urgent)
@@ -176,6 +171,40 @@ async def _load_edit(
 
 def _select_herds(state: PlanState, patch: Patch, kind: str) -> Set[str]:
     return state.herds.keys() if kind == "release" else patch.herds.keys()
+
+
+async def _add_split_herds(
+    ranch: LockedRanch, state: PlanState, change_id: str, herd_keys: Set[str]
+) -> Set[str]:
+    """Return those of `herd_keys` that exist, and the herds that were split from them after `change_id`."""
+    query = """
+        SELECT DISTINCT unnest(herd_keys) FROM changes
+        WHERE ranch_id = $1 AND revision < (SELECT revision FROM changes WHERE change_id = $2)
+    """
+    older_keys = {
+        *herd_keys,
+        *(row[0] for row in await ranch.connection.fetch(query, ranch.ranch_id, change_id)),
+    }
+    return {
+        key
+        for key, herd in state.herds.items()
+        if next((each for each in (key, *herd.source_keys) if each in older_keys), None) in herd_keys
+    }
+
+
+async def _repeat_release(
+    ranch: LockedRanch,
+    submission: Submission,
+    before: PlanState,
+    undo_id: str,
+    patch: Patch,
+    herd_keys: Set[str],
+    is_reviewed: bool = False,
+) -> Outcome:
+    released_keys = reverting.list_herds_to_release(before, patch, herd_keys)
+    lost_moves = _list_moves_to_suspend(before, released_keys)
+    findings = await _protect_later_moves(ranch, submission, undo_id, lost_moves, is_reviewed)
+    return await release_herds(ranch, submission, before, released_keys, findings)
 
 
 def _list_moves_to_suspend(state: PlanState, herd_keys: Set[str]) -> list[tuple[str, float]]:
