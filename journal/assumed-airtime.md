@@ -33,7 +33,7 @@ A reviewer tried the first version on ChirpStack 4.20.2, and found these defects
 - **Statistics were taken to be at most 60 s old.** With an interval of 300 s they cancelled frames that had been sent (50.3 s). The gateway's `last_seen_at` now limits what they cover,
   no logged frame can be disproved, and `check` reports late statistics.
 - **Half of an allowance for recent assumptions** stopped a release at 10.4 s beside 60 unanswered sensors. A release now scales them by the share of the earlier ones that the records confirm.
-  Fences still wait for them, except just after a read of the log. Only a global key removes that wait.
+  That now applies only [without a complete log](release-discounted-answers.md).
 - **`check` called a new gateway's short log good**, although it shows nothing about the limit. Its status is now `unknown`.
 
 ## What has no fix
@@ -45,11 +45,7 @@ the two histories have equally many frames, of different lengths or data rates. 
 
 Animals that cannot be released are the greater harm, so the release is sent, and `check` fails for each of these networks. Fences always wait.
 
-Two cases remain with a passing check:
-
-- Statistics are up to 90 s old. If a sudden burst of answers was sent in that time to devices that cannot be read, a release can exceed the limit. Otherwise
-  40 silent SF12 sensors of another tenant would block an idle gateway for good. `check` cannot see another tenant's webhooks.
-- ChirpStack draws among all gateways with 10 dB of margin. If one of those is really full, no item can be enqueued, although another is idle.
+One case remains with a passing check. ChirpStack draws among all gateways with 10 dB of margin. If one of those is really full, no item can be enqueued, although another is idle.
 
 ## Options that were not chosen
 

@@ -19,7 +19,7 @@ RELEASE = Assignment(1, NO_FENCE, urgent=True)
 
 
 def test_a_release_waits_for_answers_that_are_too_recent_for_the_statistics():
-    """P7: the server has just answered another tenant's sensors with the longest MAC commands."""
+    """P7, without a gateway log: another tenant's sensors have just got the longest MAC commands."""
     driver = Driver(RELEASE)
     sensor, answer_count = driver.add_collar(), 0 if IS_CONTROL else 13
     for _ in range(answer_count):
@@ -51,7 +51,7 @@ def test_a_fence_waits_for_answers_to_uplinks_whose_webhooks_have_just_been_lost
         )
 
 
-def test_an_idle_gateway_with_statistics_sends_a_fence_beside_many_sensors_of_another_tenant():
+def test_an_idle_gateway_without_a_log_sends_a_fence_beside_many_sensors_of_another_tenant():
     """P4: the sensors' uplinks are too recent for the statistics. In the control, the key can read them."""
     driver = Driver(Assignment(1, create_paddock(1)))
     for _ in range(60):

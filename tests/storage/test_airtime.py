@@ -311,6 +311,7 @@ async def test_a_release_counts_logged_frames_that_are_longer_than_the_statistic
 async def test_airtime_for_lost_leases_is_freed_once_they_have_expired(database, is_release):
     await finish_archive_restore(database)
     process = Process(database, is_release)
+    process.account.pending_count = 1
 
     async def send_after_frames(now, frame_count):
         log = None if is_release else build_sf7_log(4000, frame_count, PADDED_FRAGMENT_BYTES)
@@ -318,6 +319,7 @@ async def test_airtime_for_lost_leases_is_freed_once_they_have_expired(database,
 
     assert await send_after_frames(90, 190) == 0
     assert await send_after_frames(LEASE_DURATION_S, 200) == 0
+    assert await send_after_frames(680, 210) == 0
     sent_count = await send_after_frames(740, 210)
     assert 0.8 * 36 < 210 * SF7_FRAGMENT_S + sent_count * FRAME_S < 36
 
@@ -420,3 +422,43 @@ async def test_late_statistics_disprove_no_frame_from_after_the_latest_read_of_t
     process.account.charge_other_frames(260, 36, is_assumed=True)
     hour = structs.replace(build_sf7_hour(0), reported_timestamp=100)
     assert await measure_and_send(process, 335, hour) == 0
+
+
+@pytest.mark.parametrize(("logged_count", "is_sent"), [(0, True), (90, False)])
+async def test_beside_a_complete_log_a_lost_statistics_message_frees_no_airtime(
+    database, logged_count, is_sent
+):
+    process = Process(database)
+    process.account.assumptions.measurements["log"] = Measurement(250, [], [], is_complete=True)
+    process.account.charge_other_frames(260, 36, is_assumed=True)
+    log = build_sf7_log(4000, logged_count, payload_bytes=242)
+    assert await measure_and_send(process, 325, build_sf7_hour(0), log=log) == 0
+    process.account.pending_count = 1
+    assert bool(await measure_and_send(process, 355, build_sf7_hour(0), log=log)) == is_sent
+
+
+@pytest.mark.parametrize(
+    ("pending_count", "assumed_at", "is_due"), [(1, 260, True), (0, 260, False), (1, 100, False)]
+)
+def test_the_log_is_read_again_soon_only_if_collars_wait_for_newer_assumptions(
+    pending_count, assumed_at, is_due
+):
+    account = Process(None).account
+    account.assumptions.measurements["log"] = Measurement(250, [(3000, 30)], [(3000, 30)], is_complete=True)
+    account.charge_other_frames(assumed_at, 36, is_assumed=True)
+    account.pending_count = pending_count
+    assert account.needs_measurement("log", 280) == is_due
+
+
+@pytest.mark.parametrize("is_release", [False, True])
+async def test_beside_a_complete_log_recent_assumptions_count_as_far_as_a_gateway_can_have_sent_them(
+    database, is_release
+):
+    """No earlier uplink was answered. The gateway can have transmitted for 11 s that the log lacks."""
+    process = Process(database, is_release)
+    for assumed_at, airtime_s in (100, 200), (295, 100):
+        process.account.charge_other_frames(assumed_at, airtime_s, is_assumed=True)
+    sent_count = await measure_and_send(process, 300, build_sf7_hour(0), log=build_sf7_log(4000, 0))
+    assert 30 < 11 + sent_count * FRAME_S < 36
+    process.account.release_requested_at = 305
+    assert process.account.needs_measurement("log", 310)

@@ -22,7 +22,7 @@ from cuesta.reconciler.airtime.charges import Charges
 STATISTICS_DELAY_S = 60.0  # A gateway reports its statistics every 30 s.
 # After a restore, this fraction of the limit is reserved for two nodes that still hold a lost lease.
 _LOST_LEASE_FRACTION = 0.3
-# For a release, the assumptions that are too recent for any statistics take at most this fraction.
+# For a release without a log, the assumptions that are too recent for statistics take at most this fraction.
 _MAX_RECENT_FRACTION = 0.5
 
 RecordKind = Literal["statistics", "log"]
@@ -41,6 +41,8 @@ class Measurement(Struct, frozen=True):
     listed_charges: list[Charge] = []
     is_complete: bool = False  # The record lists every frame of the last hour.
     delay_s: float = STATISTICS_DELAY_S  # It can lack the frames of this period before `measured_at`.
+    # A gateway has one transmitter, so the frames that the record lacks take at most the time since then.
+    unlisted_since: float = -inf
 
     def sum_covered_s(self, charges: list[Charge], now: float) -> float:
         """Sum those of `charges` whose frames were sent early enough to be in the record."""
@@ -65,14 +67,28 @@ class Assumptions:
         if total_s <= 0 or not self.measurements:
             return total_s
         spent = self._list_spent_charges(now)
-        assumed = self.own.list_charges(now) + self.others.list_charges(now)
-        measurements = self.measurements.values()
+        assumed = self._list_assumed_charges(now)
+        # Nothing shows that a statistics message is lost, so a complete log is the only record that counts.
+        log = self.measurements.get("log", Measurement())
+        measurements = [log] if log.is_complete else list(self.measurements.values())
+        is_release &= not log.is_complete
         bound_s = min(self._bound_airtime_s(each, spent, assumed, now, is_release) for each in measurements)
         if is_release and not any(each.is_complete for each in measurements):
             bound_s = 0.0
-        # Statistics can be lost, and disprove no logged frame.
-        log = self.measurements.get("log", Measurement())
         return min(total_s, max(bound_s, _subtract_spent(log, log.listed_charges, spent, now)))
+
+    def sum_unlogged_s(self, now: float) -> float:
+        """Sum the assumptions that another read of a complete log would decide; 0 without such a log."""
+        log = self.measurements.get("log", Measurement())
+        if not log.is_complete:
+            return 0.0
+        assumed = self._list_assumed_charges(now)
+        have_leases_expired = log.measured_at < self.lost_at + LEASE_USE_DURATION_S + log.delay_s <= now
+        expired_s = _LOST_LEASE_FRACTION * self._limit_s * have_leases_expired
+        return sum_charges(assumed, now) - log.sum_covered_s(assumed, now) + expired_s
+
+    def _list_assumed_charges(self, now: float) -> list[Charge]:
+        return self.own.list_charges(now) + self.others.list_charges(now)
 
     def _has_lost_charges(self, now: float) -> bool:
         return now < self.lost_at + LEASE_CHARGE_DURATION_S
@@ -87,7 +103,7 @@ class Assumptions:
     ) -> float:
         charges = measurement.max_charges
         earlier_s = measurement.sum_covered_s(assumed, now)
-        recent_s = sum_charges(assumed, now) - earlier_s
+        recent_s = min(sum_charges(assumed, now) - earlier_s, max(now - measurement.unlisted_since, 0.0))
         if is_release and measurement.is_complete:
             charges = measurement.listed_charges
             if now < measurement.measured_at + STATISTICS_DELAY_S:

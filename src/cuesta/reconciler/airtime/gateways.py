@@ -211,4 +211,7 @@ class RanchGateways(dict[str, GatewayLink]):
     def get_free_airtime_s(
         self, gateway: Gateway, sub_band: SubBand, now: float, is_release: bool = False
     ) -> float:
-        return self.use_account(gateway, sub_band, now).get_free_s(now, is_release)
+        account = self.use_account(gateway, sub_band, now)
+        if is_release:
+            account.release_requested_at = now
+        return account.get_free_s(now, is_release)

@@ -35,7 +35,11 @@ _OTHER_TRAFFIC_DURATION_S = 300.0  # For this long after a frame of the server's
 _BUSY_FRACTION = 0.5
 _MIN_MEASURED_FRACTION = 0.05  # Less assumed airtime than this fraction of the limit causes no measurement.
 _MEASUREMENT_INTERVALS_S: dict[RecordKind, float] = {"statistics": 30.0, "log": 600.0}
+# While collars wait, assumptions of this fraction that are newer than the log make it due every 30 s.
+_MAX_UNLOGGED_FRACTION = 0.25
 _MIN_LOG_INTERVAL_S = 90.0  # This applies while the assumptions alone make an account busy.
+_RELEASE_LOG_INTERVAL_S = 10.0
+_RELEASE_DURATION_S = 340.0  # A collar that still needs its release reports again within this time.
 
 
 class AirtimeAccount:
@@ -65,6 +69,7 @@ class AirtimeAccount:
         self.paid_airtime_s = self.unpaid_airtime_s = 0.0
         self.fragment_airtime_s = 0.0  # This is the airtime of the slowest fragment that has been waiting.
         self.pending_count = 0  # This many collars can need such a fragment.
+        self.release_requested_at = -inf  # This is the latest time at which a release needed airtime.
         self.lease_s, self._lease_expires_at = (0.0, -inf) if is_leased else (inf, inf)
         self._is_leased = is_leased
         self._is_measurable = is_measurable
@@ -109,6 +114,14 @@ class AirtimeAccount:
         interval_s = _MEASUREMENT_INTERVALS_S[kind]
         if assumed_s > _BUSY_FRACTION * self._limit_s:
             interval_s = min(interval_s, _MIN_LOG_INTERVAL_S)
+        unlogged_fraction = assumptions.sum_unlogged_s(now) / self._limit_s if assumed_s else 0.0
+        if (
+            unlogged_fraction > _MIN_MEASURED_FRACTION
+            and now < self.release_requested_at + _RELEASE_DURATION_S
+        ):
+            interval_s = _RELEASE_LOG_INTERVAL_S
+        elif unlogged_fraction > _MAX_UNLOGGED_FRACTION and self.pending_count:
+            interval_s = _MEASUREMENT_INTERVALS_S["statistics"]
         return (
             self._is_measurable
             and (

@@ -26,6 +26,7 @@ _MAX_CONCURRENT_GATEWAY_COUNT = 64  # Reading a frame log takes at least 5 s.
 # This long after the start of a clock hour, the statistics of a gateway that hears a collar have an uplink.
 _FIRST_UPLINK_TIMEOUT_S = 420.0
 _RECORDING_DELAY_S = 20.0  # An answer is logged, and counted by its gateway, within this time of its uplink.
+_MAX_LOG_LAG_S = 5.0  # This covers RX2, a frame that is logged at its end, and the stream's poll interval.
 _MAX_FRAME_AIRTIME_S = 2.8  # This is 51 bytes at SF12.
 
 
@@ -142,4 +143,5 @@ def _convert_log(
         listed,
         is_complete=unlogged_until <= now,
         delay_s=_compute_statistics_delay_s(hours, requested_at) if has_group_frames else _RECORDING_DELAY_S,
+        unlisted_since=-inf if has_group_frames else now - settings.rx1_delay_s - _MAX_LOG_LAG_S,
     )
