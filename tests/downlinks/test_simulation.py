@@ -25,6 +25,10 @@ def test_collars_converge_although_each_sent_event_seems_to_precede_its_write(se
     assert World(seed).run().violations == []
 
 
+def test_a_late_webhook_does_not_narrow_the_charge_of_an_item_that_is_newer_than_its_uplink():
+    assert World(395).run().violations == []
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_seed_replays_exactly(seed):
     first, second = World(seed).run(), World(seed).run()

@@ -122,7 +122,7 @@ class Answers:
         for item in items[missed_count:] if frame_gap and missed_count >= 0 else ():
             if item.downlink_id < last_id or item.uplink_timestamp + item.lifetime_s < timestamp:
                 item.apply_signal(Signal.EXPIRED_UNSENT)
-            elif item.reservation:
+            elif item.reservation and item.uplink_timestamp <= timestamp:  # A newer one can be sent later.
                 item.reservation.limit_airtimes(self._bound_airtimes(collar, item.payload_bytes, False))
 
     def _add_advance_items(self, answer: Answer, payload: bytes, fragment: FragmentKey | None) -> None:
