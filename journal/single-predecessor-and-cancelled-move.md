@@ -14,10 +14,17 @@ stored move has a receipt too, even if it was replaced before its time.
 A fence that the collar had only as a stored move, and whose time was still to come at the confirmation of a later
 version, is named last.
 
-One case remains, as an expected failure: the replacement arrives before the stored move's time, and its receipt after
-it. That first looked undecidable, but a collar that had activated the move would usually have confirmed it. The collar's
-record does not say which kind of receipt a fence has. The operation warns of an unfenced walk.
+That missed a replacement which arrives before the stored move's time, and whose receipt arrives after it. But a receipt's
+tag covers the predecessor with which the collar accepted the version. That fence is open if any is, so it is now named
+first. Preferring fences with a confirmed receipt was rejected, because such a receipt can be lost.
+
+Loading a collar that has pending versions reads one more receipt.
+
+## What remains
+
+If the confirmed version's predecessor does not join the new fence, an earlier stored move is still judged by its time
+alone. The operation warns of an unfenced walk.
 
 ## Test
 
-`tests/plans/test_collar_handovers.py`, `test_released_firmware_hands_over_from_the_open_fence_instead_of_a_cancelled_move`.
+`tests/plans/test_collar_handovers.py`, `test_released_firmware_hands_over_from_the_open_fence_instead_of_a_cancelled_move`, and the test after it.

@@ -17,6 +17,7 @@ from cuesta.storage.ranches.transactions import read_ranch
 from tests.reproductions.support.violations import IS_CONTROL, ViolationError, mark_open_bug
 from tests.support.api import FLEET_KEY, HERD_ID
 from tests.support.live_herd import CENTERS, FENCES, create_live_herd
+from tests.support.shapes import make_polygon, make_rectangle
 
 
 @pytest.fixture(params=[False, True], ids=["released", "corrections"])
@@ -316,20 +317,44 @@ async def test_released_firmware_hands_over_from_the_open_fence_instead_of_a_can
             assert herd.list_enforced()[0] == expected
 
 
-@mark_open_bug()
-async def test_released_firmware_gets_a_handover_if_a_receipt_follows_a_cancelled_moves_time(server):
+@pytest.mark.parametrize("cancelled_paddock", ["C", "North"])
+async def test_released_firmware_gets_a_handover_if_a_receipt_follows_a_cancelled_moves_time(
+    server, cancelled_paddock
+):
+    """North also joins West, so only the receipt of West shows that the collar never activated it."""
     async with create_live_herd(server, REFERENCE_CAPABILITIES) as herd:
         collars = herd.collars[:1]
         herd.move_animals(None)
-        await herd.farmer.move("C", day=1)
+        north = {"name": "North", "geometry": make_polygon(make_rectangle(-300, 400, 600, 800))}
+        await herd.farmer.send("PUT", "/paddocks/North", north)
+        await herd.farmer.move(cancelled_paddock, day=1)
         await herd.deliver(collars, round_count=6)
         await herd.farmer.move("West", scheduled_moves="cancel")
         await herd.deliver(collars, round_count=1)
         assert herd.list_enforced()[0] == "West+A"
-        herd.farmer.set_day(0.5 if IS_CONTROL else 2)
+        herd.farmer.set_day(2)
         await herd.deliver(collars)
         assert "unfenced_walk" in [each["code"] for each in (await herd.farmer.move("B"))["warnings"]]
         await herd.deliver(collars, round_count=6)
-        enforced = herd.list_enforced()[0]
-    if enforced != "B+West+A":
-        raise ViolationError(f"the collar enforces {enforced}, expected B+West+A")
+        assert herd.list_enforced()[0] == "B+West+A"
+
+
+@mark_open_bug()
+async def test_released_firmware_gets_a_handover_two_moves_after_such_a_late_receipt(server):
+    async with create_live_herd(server, REFERENCE_CAPABILITIES) as herd:
+        collars = herd.collars[:1]
+        herd.move_animals(None)
+        beyond = {"name": "Beyond", "geometry": make_polygon(make_rectangle(-600, 0, -300, 400))}
+        await herd.farmer.send("PUT", "/paddocks/Beyond", beyond)
+        await herd.farmer.move("C", day=1)
+        await herd.deliver(collars, round_count=6)
+        await herd.farmer.move("West", scheduled_moves="cancel")
+        await herd.deliver(collars, round_count=1)
+        herd.farmer.set_day(0.5 if IS_CONTROL else 2)
+        for paddock in ("Beyond", "B"):
+            await herd.deliver(collars, round_count=6)
+            warnings = (await herd.farmer.move(paddock))["warnings"]
+        assert "unfenced_walk" in [each["code"] for each in warnings]
+        await herd.deliver(collars, round_count=6)
+    if not collars[0].flash.open_fences:
+        raise ViolationError("the collar has no open fence, expected a handover from A")

@@ -55,6 +55,8 @@ class CollarRecord(Struct, frozen=True, gc=False):
     restored_version: int = 0
     # The collar had these of `held_fences` only as stored moves, and replaced those before their time.
     unactivated_fences: tuple[Fence, ...] = ()
+    # This is the fingerprint of the fence from which the confirmed version hands over, if it names only one.
+    confirmed_predecessor: int | None = None
 
     @property
     def last_version(self) -> int:

@@ -138,6 +138,7 @@ def _iterate_origins(
         inactive_fences = {*record.unactivated_fences, *(each.fence for each in inactive)}
         former = [fence for fence in passed if fence in record.held_fences]
         former += filter(None, [record.confirmed_fence, *passed])
+        former += (each for each in record.held_fences if each.fingerprint == record.confirmed_predecessor)
         # A fence with a receipt can also be that of a stored move which has never been active.
         former += sorted(record.held_fences, key=inactive_fences.__contains__)
         position = collar.observation.position

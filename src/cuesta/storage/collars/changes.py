@@ -46,6 +46,10 @@ _SELECT_COLLARS = f"""
         held_versions[:CASE WHEN capabilities IS NULL THEN 8 ELSE 255 END], capabilities,
         (SELECT ranch_id = $1 FROM receipts r
             WHERE r.dev_eui = c.dev_eui AND version = confirmed_version LIMIT 1) AS is_confirmed_here,
+        CASE WHEN desired_version > confirmed_version AND cardinality(held_versions) > 2 THEN (
+            SELECT previous_fingerprint FROM receipts r
+            WHERE r.dev_eui = c.dev_eui AND version = confirmed_version AND kind = 'confirmed'
+        ) END AS previous_fingerprint,
         greatest(confirmed_version, stored_version, 1) <= (SELECT version_floor FROM installation)
             AS may_be_ahead_of_backup,
         {RELEASE_VERSION} AS release_version,
@@ -195,6 +199,12 @@ async def _build_records(
         assignment = assignments.get(row["confirmed_version"])
         return assignment.fence if assignment and row["is_confirmed_here"] else None
 
+    def get_confirmed_predecessor(row: Record) -> int | None:
+        assignment = assignments.get(row["confirmed_version"])
+        if not (assignment and row["is_confirmed_here"]):
+            return None
+        return row["previous_fingerprint"] if assignment.predecessor_set else assignment.previous_fingerprint
+
     return [
         CollarRecord(
             dev_eui=row["dev_eui"],
@@ -212,6 +222,7 @@ async def _build_records(
             capabilities=row["capabilities"] and Capabilities.from_int(row["capabilities"]),
             may_be_ahead_of_backup=row["may_be_ahead_of_backup"],
             confirmed_fence=get_confirmed_fence(row),
+            confirmed_predecessor=get_confirmed_predecessor(row) if held else None,
             has_wrong_clock=row["has_wrong_clock"],
             has_valid_time=row["has_valid_time"] is not False,
             reported_version=row["reported_version"] or 0,
