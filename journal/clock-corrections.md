@@ -25,6 +25,10 @@ of forward steps would fail too, on a host that starts with an old time at every
 An edit that took effect under the wrong clock holds the ranch's time there, because a due move stays due. The incidents of escapes and
 silence keep their wrong times. A correction drops the last half second of contacts.
 
+After a restart, a clock that was ahead equals one that is now behind. In the second history a move before the ranch's time is in the
+past, and collars would make it at once. So both get 422, while immediate edits and releases work:
+`test_no_animal_moves_early_whichever_time_was_wrong_before_a_restart`.
+
 ## Tests
 
 `tests/plans/test_clock_corrections.py`, and `tests/reproductions/test_ranch_time_stays_ahead_after_clock_correction.py`.

@@ -12,7 +12,7 @@ was tightened again, or compared with the promises.
 | A collar with a replayed lost version is exempt until it converges | Kept. No webhook tells the backend of that downlink before the collar's next report. |
 | A replayed escape from before a prune can raise another event | Kept. Pruning keeps only the incidents of the retained period, and P8 permits a further event if the order is undecidable. |
 | `may_still_switch` announces a removal | Kept. It applies to a collar that made the dropped first move of an unfenced herd, and the operation warned of exactly that move. |
-| A walk after a missed move, or over 8 moves behind, needs no warning | Kept. Two histories are equal up to the operation, and only in one does the collar then lose coverage. A warning in both would break the promise that a move between adjoining paddocks has none. P8 requires the herd's count and the event instead, and the model checks both. |
+| A walk after a missed move, or over 8 moves behind, needs no warning | Kept. Two histories are equal up to the operation, and only in one does the collar then lose coverage. A warning in both would break the promise that a move between adjoining paddocks has none. P8 requires the herd's count and the event instead, and the model checks both. `test_a_walk_that_no_operation_could_foresee_is_counted_and_announced` has the two histories. |
 | A walk is blamed only on a move that could foresee it | Kept, for the same reason. |
 | A forged report's containment may be believed | Kept. Containment has no tag, so the webhook equals a true one. |
 | A correction may leave one open fence | Kept. The protocol requires that of a collar, and P2 concerns the active version. |
@@ -22,6 +22,19 @@ was tightened again, or compared with the promises.
 Seeds 21000050 and 41000006 got 409 `plan_changed` right after a dry run. The node had written a batch of contacts in
 between, which added a risk. The manual says that a review covers its risks, so the backend was right. The model now
 repeats the dry run, fails unless that has a risk which the first one lacked, and saves with the new digest.
+
+## Refusals that the model now predicts
+
+| Answer | Was accepted | Is accepted |
+|---|---|---|
+| `plan_changed` or `stale_version` after a review | After any other step | If that step changed a herd that the operation changes. Otherwise a second dry run must have another result or a new risk, and must then be saved. |
+| `plan_changed` directly after a dry run | With a new risk | Only while a report can be unwritten, and with that second dry run |
+| `plan_changed` for an undo with `scheduled_moves=cancel` | After any change of another author | Only where the model requires it |
+| `unknown_version` | In any ranch with a restored fence | If the operation changes the herd of a collar whose due move is from the backup and stays the same, and that collar is awaited or keeps reporting a lost version |
+| A new `due_version` for a collar with a lost version | If the backend flagged it `silent` | If the model has delivered no report for 30 minutes, the restore is that old, and its herd has changed |
+
+A search of 09eadc7 failed on seed 32000001, where a report added a risk during a review that a refused request had interrupted. In seeds
+31000056 and 31000485, the model did not count an import's change of herd as a farmer's choice. The backend was right in all three.
 
 ## New checks
 

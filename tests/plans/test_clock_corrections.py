@@ -36,6 +36,23 @@ async def test_history_gets_earlier_times_only_if_the_clock_is_known_to_have_bee
     assert started_at == pytest.approx(farmer.get_time(expected_day).timestamp(), abs=300)
 
 
+@pytest.mark.parametrize("true_day", [0.5, 3])
+async def test_no_animal_moves_early_whichever_time_was_wrong_before_a_restart(farmer, collars, true_day):
+    """Both histories give the backend the same inputs. Day 1 is in the future only in the first."""
+    farmer.set_day(3)
+    await farmer.move("B")
+    await farmer.deliver()
+    await correct_clock(farmer, 0.5, was_clock_ahead=False)
+    for device in farmer.devices.values():
+        device.clock_error_s = (true_day - 0.5) * 86400
+    await farmer.move("C", day=1, refusal="activation_in_past")
+    assert await farmer.deliver() == ["B"] * len(collars)
+    await farmer.move("C")
+    assert await farmer.deliver() == ["C"] * len(collars)
+    await farmer.post("/release")
+    assert await farmer.deliver() == [None] * len(collars)
+
+
 @pytest.mark.xfail(strict=True, reason="after a restart, nothing shows which of two times was the wrong one")
 async def test_a_move_can_be_scheduled_after_a_restart_has_corrected_the_clock(farmer):
     farmer.set_day(3)

@@ -3,11 +3,11 @@
 import pytest
 
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
-from cuesta.protocol.fence import MAX_PREDECESSOR_COUNT
+from cuesta.protocol.fence import MAX_PREDECESSOR_COUNT, snap_point
 from tests.support.api import HERD_ID, allocate_dev_euis
 from tests.support.live_herd import create_live_herd
 from tests.support.risks import deliver_plan, list_codes, save_road
-from tests.support.shapes import make_polygon, make_rectangle
+from tests.support.shapes import convert_offset, make_polygon, make_rectangle
 
 
 @pytest.fixture
@@ -91,3 +91,25 @@ async def test_warning_of_a_completed_walk_does_not_suppress_the_event_of_a_late
     herd.move_animals("C")
     await herd.deliver()
     assert await count_events() == 3
+
+
+@pytest.mark.parametrize("loses_coverage", [False, True])
+async def test_a_walk_that_no_operation_could_foresee_is_counted_and_announced(herd, loses_coverage):
+    """Both histories are equal up to the last operation, and the one with coverage permits no warning."""
+    farmer, [collar, *others] = herd.farmer, herd.collars
+    days = range(1, 11)  # A collar keeps at most 8 fences open.
+    for day in days:
+        geometry = make_polygon(make_rectangle(300 * day, 0, 300 * day + 300, 400))
+        await farmer.send("PUT", f"/paddocks/P{day}", {"name": f"P{day}", "geometry": geometry})
+        assert list_codes(await farmer.move(f"P{day}", day=day)) == []
+    for day in days:
+        farmer.set_day(day)
+        await herd.ranch.check_rollouts()
+        covered = others if loses_coverage else herd.collars
+        for each in covered:
+            herd.positions[each.dev_eui] = snap_point(*convert_offset(300 * day + 150, 200))
+        await herd.deliver(covered, round_count=6)
+    await herd.deliver(round_count=6)
+    events = [each for each in (await farmer.get("/events"))["items"] if each["type"] == "animal_unfenced"]
+    assert [each["dev_eui"] for each in events] == [collar.dev_eui] * loses_coverage
+    assert (await farmer.get_herd())["unfenced_count"] == loses_coverage
