@@ -110,3 +110,10 @@ as the continuation divided escapes in 8 of 500 runs with resets alone, instead 
 
 The model-based test's seeds 31000155, 31000259 and 31000270 have two events for one escape. In each, an uplink was lost or the collar rejoined within minutes of a restore
 without the uplink order. Those are the last two cases of `test_undecidable_order.py`. A challenge for such an escaped report did not help in 31000155, and was not kept.
+
+Seed 802018, one of 5,000 further runs, hid an escape for one report. After a reset and a clock step, live reports filled a gap that a restore had left, and
+looked like a backlog. An escaped report that follows an old one with an equal age now stays ambiguous, so the alarm lasts until a challenge is answered.
+
+Of the next 5,000, seed 901189 hides an escape until the next report, and is an expected failure. A crash erased an ordinary uplink, the counter was reset, and
+the replay came three counters after an escaped report. A real return after two lost uplinks has the same webhooks. Only a challenge before every return
+that follows a gap would be safe for both, and that would show those ordinary returns one report late.

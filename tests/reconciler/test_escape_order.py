@@ -29,6 +29,7 @@ RARE_SEEDS = (
     510238,
     515558,
     600504,
+    802018,
 )
 DECIDABLE_FAULTS = ("loss", "delay", "duplicate", "rejoin")
 
@@ -111,3 +112,15 @@ JOINS_OTHER_ESCAPE = pytest.mark.xfail(
 def test_all_faults_together_merge_no_escapes(seed):
     [(_, world)] = run_worlds(FAULTS, [seed])
     assert "merged" not in dict(list_errors(world))
+
+
+@pytest.mark.xfail(strict=True, reason="The webhooks equal those of a return after two lost uplinks.")
+def test_a_replay_of_an_uplink_that_a_crash_erased_before_a_counter_reset_hides_no_escape():
+    [(_, world)] = run_worlds(FAULTS, [901189])
+    assert world.hidden_escapes == []
+
+
+@pytest.mark.xfail(strict=True, reason="A delayed report at a rejoin gets an estimated time.")
+def test_delays_and_losses_at_a_rejoin_divide_no_escape():
+    [(_, world)] = run_worlds(DECIDABLE_FAULTS, [931])
+    assert list_errors(world) == []

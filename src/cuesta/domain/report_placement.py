@@ -183,8 +183,10 @@ def _fills_gap(log: Sequence[ContainmentReport], placement: _Placement, report: 
     """Return whether both the frame counter and the timestamp of `report` show that it was delayed."""
     _, time, is_time_estimated, before, after = placement
     # A counter reset with a clock step also gives a lower counter and an earlier timestamp.
-    if before and is_ambiguous(before) and have_equal_ages(before, report):
-        return False
+    if before and have_equal_ages(before, report):
+        is_paced = report.arrived_at - before.arrived_at > MAX_WEBHOOK_LATENCY_S
+        if is_ambiguous(before) or (before.arrival is Arrival.OLD and report.is_escaped and is_paced):
+            return False
     may_continue_reset = any(
         is_ambiguous(each) and is_successor(each, report) and each.reported_at > time for each in log
     )
