@@ -35,6 +35,8 @@ from cuesta.storage.maintenance.backup import finish_archive_restore, restore_ba
 from cuesta.storage.maintenance.backup_ages import BASE_BACKUP_INTERVAL_S, fetch_backup_ages
 from cuesta.storage.maintenance.backup_files import create_backup_file
 from cuesta.storage.maintenance.keys import register_keys
+from cuesta.storage.maintenance.upgrade import migrate
+from cuesta.storage.plans.versions import skip_versions
 from tests.support.storage import (
     BULL_1,
     CONSENT,
@@ -145,6 +147,34 @@ async def test_second_restore_continues_above_the_versions_of_a_lost_database(
     await restore_backup(ranch.database, backup_path, replace=False, fleet_key=FLEET_KEY)
     edit = await ranch.save("cows", FENCE_B)
     assert edit.version > moves[-1].version
+
+
+async def test_restore_skips_the_recorded_versions_although_a_new_database_has_learned_some(
+    open_database, create_database, ranch, backup_path
+):
+    await restore_backup(ranch.database, backup_path, replace=True, fleet_key=FLEET_KEY)
+    moves = [await ranch.save("cows", FENCE_C, activate_at=START + hour * HOUR) for hour in range(1, 101)]
+    await migrate(database := open_database(create_database()))
+    ranch = await RanchDriver(database, ranch.id).create(cows=[COW_1])
+    async with database.write() as connection:  # A collar reports this version.
+        await skip_versions(Mock(connection=connection, ranch_id=ranch.id), moves[50].version)
+    await restore_backup(database, backup_path, replace=True, fleet_key=FLEET_KEY)
+    assert (await ranch.save("cows", FENCE_B)).version > moves[-1].version
+
+
+@pytest.mark.parametrize("uses_archive", [False, True])
+async def test_restore_lowers_no_event_counter(database, ranch, backup_path, uses_archive):
+    async with database.write() as connection:  # A restore with a clock that is 2 h ahead leaves this value.
+        sequence = await connection.fetchval(
+            """UPDATE event_counters SET last_sequence = date_part('epoch', now() + '2 h') * 1e6
+            RETURNING last_sequence"""
+        )
+    if uses_archive:
+        await finish_archive_restore(database)
+    else:
+        await restore_backup(database, backup_path, replace=True, fleet_key=FLEET_KEY)
+    [(restored_sequence,)] = await database.fetch("SELECT min(last_sequence) FROM event_counters")
+    assert restored_sequence >= sequence
 
 
 async def test_archive_restore_continues_above_the_versions_that_a_restored_database_has_lost(ranch):

@@ -4,7 +4,7 @@ An earlier restore can have left versions above the ceiling. Its `version_offset
 recorded outside the database: beside the backup file, or in the archive (journal/lost-restored-database.md).
 """
 
-from datetime import datetime
+from datetime import datetime, timedelta
 from pathlib import Path
 from typing import NamedTuple
 
@@ -26,13 +26,17 @@ logger = structlog.get_logger()
 class ReplacedCounters(NamedTuple):
     last_version: int | None = None  # This is None without a ranch.
     version_offset: int = 0
+    was_restored: bool = False  # Otherwise its offset comes from the reports of only some collars.
+    last_sequence: int | None = None
 
 
 async def fetch_replaced_counters(connection: Connection) -> ReplacedCounters:
     """The schema can be that of any release."""
     [row] = await connection.fetch(
         """SELECT max(last_version),
-            coalesce((SELECT (to_jsonb(i) -> 'version_offset')::integer FROM installation i), 0)
+            coalesce((SELECT (to_jsonb(i) -> 'version_offset')::integer FROM installation i), 0),
+            EXISTS (SELECT FROM installation WHERE version_floor > 0),
+            (SELECT max(last_sequence) FROM event_counters)
         FROM ranches"""
     )
     return ReplacedCounters(*row)
@@ -60,7 +64,7 @@ async def advance_counters(
             f"the database's clock ({now}) is behind the backup's ({taken_at}); correct it first"
         )
     floor: int = max(ceiling, restored_version, replaced.last_version or 0)
-    known_offset = replaced.version_offset if replaced.last_version else 0
+    known_offset = replaced.version_offset if replaced.last_version and replaced.was_restored else 0
     if (lost_offset := max(recorded_offset, restored_offset, replaced.version_offset)) > known_offset:
         reserve_end = lost_offset + ceiling // 2 + VERSION_RESERVE
         floor = max(floor, min(reserve_end, ceiling + MAX_VERSION_LEAD - VERSION_RESERVE))
@@ -74,9 +78,15 @@ async def advance_counters(
     await connection.execute(
         """
         UPDATE ranches SET last_version = version_floor, revision = counter_floor + 1 FROM installation;
-        UPDATE contacts SET reported_version = NULL, reported_stored_version = NULL;
-        UPDATE event_counters SET last_sequence = counter_floor FROM installation
+        UPDATE contacts SET reported_version = NULL, reported_stored_version = NULL
         """
+    )
+    # An earlier restore under a fast clock has left the sequences ahead of the time. They keep that lead.
+    await connection.execute(
+        """UPDATE event_counters SET last_sequence = greatest(counter_floor, last_sequence + $1, $2)
+        FROM installation""",
+        (now - taken_at) // timedelta(microseconds=1),
+        replaced.last_sequence,
     )
     return offset
 
