@@ -313,6 +313,34 @@ async def test_gap_in_the_wal_ends_a_restore_only_with_consent(deployment_direct
     assert await host.restore_ranch_ids(RecoveryTarget(allows_gap=True)) == {"archived"}
 
 
+async def test_gap_within_the_latest_base_backup_is_named_or_accepted(deployment_directory, directory):
+    async with run_archived_host(deployment_directory, directory) as (host, database):
+        await upload_base_backup(host.bucket, host.superuser_url)
+        target = RecoveryTarget(datetime.now(UTC))
+        await add_ranch(database, "after-gap")
+    label_name = max(name for name in host.bucket.list_objects("wals/") if ".backup." in name)
+    host.bucket.delete_objects([f"{label_name.partition('.')[0]}.zst.age"])
+    host = Host(deployment_directory, directory / "new")
+    with pytest.raises(ClusterError, match="lacks the WAL file"):
+        await host.bootstrap_database(target)
+    assert await host.restore_ranch_ids(RecoveryTarget(allows_gap=True)) == {"archived"}
+
+
+async def test_restore_skips_a_later_base_backup_of_a_slow_clock(
+    deployment_directory, directory, monkeypatch
+):
+    async with run_archived_host(deployment_directory, directory) as (host, database):
+        slow_time = datetime.now(UTC)
+        await asyncio.sleep(3)  # The bucket's times are whole seconds.
+        target = RecoveryTarget(datetime.now(UTC))
+        await asyncio.sleep(3)
+        await add_ranch(database, "undone")
+        monkeypatch.setattr("cuesta.deploy.archive.base_backups.datetime", Mock(now=lambda _: slow_time))
+        await upload_base_backup(host.bucket, host.superuser_url)
+        await add_ranch(database, "undone-too")
+    assert await Host(deployment_directory, directory / "new").restore_ranch_ids(target) == {"archived"}
+
+
 async def test_repeated_bootstrap_keeps_its_target(deployment_directory, directory):
     async with run_archived_host(deployment_directory, directory) as (_, database):
         target = RecoveryTarget(datetime.now(UTC))

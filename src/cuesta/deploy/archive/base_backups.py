@@ -62,6 +62,17 @@ def list_base_backups(bucket: Bucket) -> list[BaseBackup]:
     return sorted(filter(None, backups), key=lambda backup: backup.finished_at)
 
 
+def select_uploaded_backups(bucket: Bucket, backups: list[BaseBackup], time: datetime) -> list[BaseBackup]:
+    """Return those of `backups` that were complete before `time` by the bucket's clock."""
+    upload_times, limit = bucket.list_objects(_BASE_PREFIX), time + bucket.measure_clock_skew()
+    earlier_ids = {
+        Path(name).parent.name
+        for name, uploaded_at in upload_times.items()
+        if name.endswith((_DESCRIPTION_NAME, _BARMAN_DESCRIPTION_NAME)) and uploaded_at < limit
+    }
+    return [backup for backup in backups if backup.backup_id in earlier_ids]
+
+
 def download_base_backup(bucket: Bucket, backup: BaseBackup, data_directory: Path) -> bool:
     """Return whether the backup was encrypted, which proves that it belongs to the fleet key."""
     if not (names := bucket.list_objects(f"{_BASE_PREFIX}{backup.backup_id}/data")):

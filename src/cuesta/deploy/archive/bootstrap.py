@@ -14,11 +14,12 @@ from pathlib import Path
 
 import msgspec
 
-from cuesta.deploy.archive.base_backups import BaseBackup, download_base_backup
+from cuesta.deploy.archive.base_backups import BaseBackup, download_base_backup, select_uploaded_backups
 from cuesta.deploy.archive.bucket import Archive, Bucket
-from cuesta.deploy.archive.target_times import find_target_lsn
+from cuesta.deploy.archive.target_times import find_last_commit_time, find_target_lsn
 from cuesta.deploy.archive.timelines import (
     find_missing_file,
+    has_own_wal,
     list_replayed_segments,
     list_usable_backups,
     prepare_histories,
@@ -46,13 +47,32 @@ class RecoveryTarget(msgspec.Struct, frozen=True):
     timeline: int | None = None
     allows_gap: bool = False
 
-    def verify_continuity(self, bucket: Bucket, backup: BaseBackup) -> None:
-        """PostgreSQL takes a missing file for the end of the WAL. That fails only a recovery to a `time`."""
-        if not (self.time or self.allows_gap) and (name := find_missing_file(bucket, backup, self.timeline)):
-            raise ClusterError(
-                f"{bucket.archive.url} lacks the WAL file {name}, so a restore would lose every later edit. "
-                "Put the file back, or accept that loss with `cuesta deploy restore --allow-gap`"
-            )
+    def find_reachable_backup(self, bucket: Bucket, backups: list[BaseBackup]) -> BaseBackup:
+        """Return the one of `backups` from which a recovery reaches this target, or raise ClusterError."""
+        if self.time:  # In a copy of a bucket, every upload can follow the target.
+            backups = select_uploaded_backups(bucket, backups, self.time) or backups
+        elif self.allows_gap:
+            backups = list(backups)
+            while backups and not has_own_wal(bucket, backups[-1], self.timeline):
+                backups.pop()
+        self._verify_continuity(bucket, backup := self.select_backup(backups))
+        return backup
+
+    def _verify_continuity(self, bucket: Bucket, backup: BaseBackup) -> None:
+        """PostgreSQL takes a missing file for the end of the WAL."""
+        if not (name := find_missing_file(bucket, backup, self.timeline)):
+            return
+        if self.time:
+            segments = list_replayed_segments(bucket, backup, self.timeline).items()
+            reached_at = find_last_commit_time(bucket, dict(item for item in segments if item[0] < name))
+            if reached_at and reached_at > self.time:
+                return
+        elif self.allows_gap:
+            return
+        raise ClusterError(
+            f"{bucket.archive.url} lacks the WAL file {name}, so a restore would lose every later edit. Put "
+            "the file back, or accept that loss with `cuesta deploy restore --allow-gap`, without --time"
+        )
 
     def build_time_parameters(self, bucket: Bucket, backup: BaseBackup) -> dict[str, str]:
         if not self.time:
@@ -84,7 +104,7 @@ async def create_data_directory(
     bucket = Bucket(archive)
     if (backups := list_usable_backups(bucket, target.timeline if target else None)) or target:
         target = target or RecoveryTarget()
-        target.verify_continuity(bucket, backup := target.select_backup(backups))
+        backup = target.find_reachable_backup(bucket, backups)
         is_encrypted = download_base_backup(bucket, backup, staging_directory)
         with tempfile.TemporaryDirectory(dir=data_directory.parent) as scratch_directory:
             spool_directory = Path(scratch_directory, "spool")

@@ -153,6 +153,12 @@ def find_missing_file(bucket: Bucket, backup: BaseBackup, timeline: int | None =
     return None
 
 
+def has_own_wal(bucket: Bucket, backup: BaseBackup, timeline: int | None) -> bool:
+    """Return whether the archive has the segments that were written during `backup`."""
+    name = find_missing_file(bucket, backup, timeline)
+    return not name or name > find_last_segment(bucket, backup.first_segment)
+
+
 def _is_replayed(segment_name: str, ends: dict[int, float]) -> bool:
     """The segment of a fork is read from the new timeline."""
     return get_segment_number(segment_name) < ends.get(get_timeline(segment_name), 0)

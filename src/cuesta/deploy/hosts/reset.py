@@ -51,7 +51,7 @@ def verify_target(archive: Archive, target: RecoveryTarget) -> None:
         file_name = f"{target.timeline:08X}.history"
         if file_name not in find_wal_objects(bucket, file_name):
             raise ClusterError(f"{archive.url} has no timeline {target.timeline}")
-    target.verify_continuity(bucket, target.select_backup(list_usable_backups(bucket, target.timeline)))
+    target.find_reachable_backup(bucket, list_usable_backups(bucket, target.timeline))
 
 
 async def _list_running_members(config: EtcdStartConfig) -> list[str]:
