@@ -7,7 +7,7 @@ from cuesta.storage.collars.registration import retire_collar, update_collar
 from cuesta.storage.collars.transfers import transfer_collar
 from cuesta.storage.plans.submissions import Submission
 from cuesta.storage.ranches.transactions import lock_ranch
-from tests.storage.test_observations import OUTSIDE
+from tests.storage.test_observations import OUTSIDE, CollarDriver
 from tests.storage.test_registration import CONSENT
 from tests.storage.test_retired_reports import list_escapes, start_collar, start_collar_in_backlog
 from tests.support.fences import CENTER, create_paddock
@@ -203,3 +203,14 @@ async def test_another_ear_tag_in_the_same_herd_keeps_the_alarm_as_uncertain(ran
     await collar.send_reports()
     [escape] = await list_escapes(collar)
     assert (await collar.get_escape_state(), escape.is_uncertain) == (("contained", 1), bool(expected))
+
+
+async def test_an_escape_from_the_first_fence_after_a_reuse_is_certain(ranch):
+    collar = CollarDriver(ranch)
+    await collar.start_node()
+    await ranch.run(retire_collar, COW_1)
+    await ranch.register(spares=[COW_1])
+    await collar.confirm_fence()
+    await collar.send_reports("escaped")
+    [escape] = await list_escapes(collar)
+    assert not escape.is_uncertain

@@ -99,7 +99,7 @@ def _select_own_report(
         return None if is_carried else structs.replace(report, may_be_carried=True)
     if row["started_at"] is None:
         return report
-    if 0 < row["first_version"] <= report.version:
+    if row["first_version"] <= report.version:
         return None if row["has_former_plan"] and sent_at < row["started_at"] else report
     if sent_at < row["started_at"]:
         return None
