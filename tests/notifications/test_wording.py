@@ -39,6 +39,14 @@ def test_a_late_herd_is_one_line_and_a_long_section_names_the_remaining_animals(
     assert silent.endswith("- And 90 more: " + ", ".join(["ES 17"] * 90))
 
 
+@pytest.mark.parametrize(("language", "advice"), [("en", "gate closed"), ("es", "puerta cerrada")])
+@pytest.mark.parametrize("event_type", ["collar_overdue", "move_delayed"])
+def test_a_late_removal_does_not_advise_a_closed_gate(language, advice, event_type):
+    move, removal = (compose([event_type], language, is_removal=value) for value in (False, True))
+    assert advice in move.body and advice not in removal.body
+    assert "heifers" in removal.body and removal.title != move.title
+
+
 def test_a_text_message_keeps_the_animal_and_its_position():
     message = compose(["animal_outside"], size_limit=160, position=[-4.5, 40.2])
     assert message.body == "Animal escaped (1): ES 17 (40.20000,-4.50000)"

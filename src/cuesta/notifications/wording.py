@@ -54,11 +54,11 @@ def compose_message(
     phrases = _load_phrases()[language]
     time_zone = load_time_zone(notification.time_zone)
     replacements = {} if is_plain_text else _INERT_CHARACTERS
-    sections = {}
+    sections: dict[str, list[_Item]] = defaultdict(list)
     for event_type in get_args(EventType):
-        if groups := _group_events([event for event in notification.events if event.type == event_type]):
-            heading = phrases[event_type][0]
-            sections[heading] = [_format_item(group, phrases, time_zone, replacements) for group in groups]
+        for group in _group_events([event for event in notification.events if event.type == event_type]):
+            heading = phrases[_get_phrase_key(group[0])][0]
+            sections[heading].append(_format_item(group, phrases, time_zone, replacements))
     ranch_name = notification.ranch_name.translate(replacements)[: size_limit // 4]
     if not sections:
         heading, body = phrases["withheld" if notification.is_withheld else "test"]
@@ -73,6 +73,10 @@ def compose_message(
 @cache
 def _load_phrases() -> dict[str, dict[str, Any]]:
     return tomllib.loads(files(__package__).joinpath("phrases.toml").read_text(encoding="utf-8"))
+
+
+def _get_phrase_key(event: NotifiedEvent) -> str:
+    return f"{event.type}_removal" if event.details.get("is_removal") else event.type
 
 
 def _generate_bodies(sections: dict[str, list[_Item]], phrases: dict[str, Any]) -> Iterator[str]:
@@ -141,7 +145,7 @@ def _format_item(
         "hazard": details.get("hazard_name"),
         "paddock": details.get("paddock_name") or phrases["drawn_fence"],
     }
-    text = phrases[event.type][1].format(
+    text = phrases[_get_phrase_key(event)][1].format(
         count=len(events),
         activation_time=format_time(details.get("activate_at") or occurred_at),
         battery_percent=details.get("battery_percent"),

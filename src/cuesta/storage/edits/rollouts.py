@@ -34,7 +34,7 @@ _NEEDS_CHECK = """
 """
 
 _SELECT_ROLLOUTS = f"""
-    SELECT edit_id, due_at, activate_at IS NOT NULL AS is_scheduled, collar_count
+    SELECT edit_id, due_at, activate_at IS NOT NULL AS is_scheduled, fence = '' AS is_removal, collar_count
     FROM rollouts r JOIN edits USING (ranch_id, edit_id), CAST($2 AS float8) AS now
     WHERE ranch_id = $1 AND edit_id <> ALL ($4) AND ({_NEEDS_CHECK}) ORDER BY due_at LIMIT $3
 """
@@ -102,7 +102,7 @@ async def _update_rollouts(ranch: RanchSnapshot, rows: Sequence[Record]) -> list
     for group in await fetch_assignment_groups(ranch, [row["edit_id"] for row in rows], with_dev_euis=True):
         groups[group.edit_id].append(group)
     events, closed_ids, updates = [], [], []
-    for edit_id, due_at, is_scheduled, *_ in rows:
+    for edit_id, due_at, is_scheduled, is_removal, *_ in rows:
         states = {group.state for group in groups[edit_id]}
         waiting = [group for group in groups[edit_id] if group.state not in ("confirmed", "superseded")]
         if not waiting:
@@ -114,7 +114,8 @@ async def _update_rollouts(ranch: RanchSnapshot, rows: Sequence[Record]) -> list
             continue
         if is_overdue := due_at is not None and due_at <= now:
             dev_euis = sorted(dev_eui for group in waiting if group.is_due for dev_eui in group.dev_euis)
-            events += [NewEvent(ranch_id, "collar_overdue", now, dev_eui, edit_id) for dev_eui in dev_euis]
+            details = {"is_removal": is_removal}
+            events += [NewEvent(ranch_id, "collar_overdue", now, each, edit_id, details) for each in dev_euis]
         awaited = max(waiting, key=lambda group: group.state == "unreachable")
         recheck_at = now + RECHECK_INTERVAL_S if is_scheduled and states & {"stored", "pending"} else None
         updates.append(
