@@ -79,6 +79,14 @@ async def test_redrawn_edit_is_not_reported_as_complete(database, ranch):
     assert await ranch.list_events() == [("edit_superseded", None, edit.edit_id)]
 
 
+async def test_a_move_that_becomes_due_together_with_the_next_is_reported_as_superseded(database, ranch):
+    edit = await ranch.save("cows", FENCE_A, activate_at=START + HOUR)
+    await ranch.save("cows", FENCE_B, activate_at=START + HOUR + 60)
+    ranch.now = START + HOUR + 120
+    await ranch.check_rollouts()
+    assert await ranch.list_events() == [("edit_superseded", None, edit.edit_id)]
+
+
 async def test_reader_never_sees_a_gap_in_the_sequence(database, ranch):
     async def append_and_read(commit_delay_s):
         async with database.write() as connection:

@@ -123,3 +123,20 @@ async def test_move_at_risk_names_a_renamed_herd_by_its_present_id(database, ran
     await ranch.run(rename_herd, "cows", "heifers")
     await announce_moves_at_risk(database, ranch.id, [edit.version], START)
     assert [event.details["herd_id"] for event in await list_events(database, ranch.id, 0, 9)] == ["heifers"]
+
+
+@pytest.mark.parametrize(("wait_s", "expected_url"), [(10, "healthy-url"), (600, "repaired-url")])
+async def test_a_recipient_that_has_failed_yields_its_turn_for_a_limited_time(
+    database, ranch, wait_s, expected_url
+):
+    for name in ("healthy", "repaired"):
+        await put_destination(ranch, name, f"{name}-url")
+    await append_event(ranch)
+    async with database.write() as connection:
+        await connection.execute("UPDATE recipients SET next_attempt_at = now()")
+        await connection.execute(
+            """UPDATE recipients SET failure_count = 1000, next_attempt_at = now() - make_interval(secs => $1)
+            WHERE destination_id = 'repaired'""",
+            wait_s,
+        )
+    assert [lease.url for lease in await outbox.lease_recipients(database, 1)] == [expected_url]

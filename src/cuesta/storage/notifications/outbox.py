@@ -29,6 +29,8 @@ _CURSOR = f"""CASE WHEN announced_sequence > delivered_sequence AND {IS_WITHHELD
 # A time beyond the longest delay comes from a clock that was ahead. LEASE is the margin.
 _IS_DUE = f"""(next_attempt_at <= now() OR next_attempt_at > now() + interval '{LEASE}' + CASE
     WHEN failure_count = 0 THEN interval '{LEASE}' ELSE interval '{MAX_RETRY_DELAY}' END)"""
+# A recipient that has failed yields to the others, but for a limited time, since it may work again.
+_FAILURE_PENALTY = f"sign(failure_count) * interval '{MAX_RETRY_DELAY}'"
 _IS_LEASED_RECIPIENT = "(ranch_id, destination_id, recipient_key) = ($1, $2, $3)"
 
 
@@ -70,7 +72,7 @@ async def lease_recipients(database: Database, limit: int) -> list[Lease]:
                     AND (is_test_pending OR last_sequence > {_CURSOR} OR recipient_key = '')
                     AND ({HAS_ACCESS}
                         OR NOT EXISTS (SELECT FROM tokens t WHERE person_id = d.person_id AND t.is_suspended))
-                ORDER BY failure_count, next_attempt_at LIMIT $1 FOR UPDATE OF r SKIP LOCKED
+                ORDER BY next_attempt_at + {_FAILURE_PENALTY} LIMIT $1 FOR UPDATE OF r SKIP LOCKED
             )
             UPDATE recipients r SET next_attempt_at = now() + $2
             FROM due JOIN ranches USING (ranch_id)
