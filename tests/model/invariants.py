@@ -98,7 +98,9 @@ def _check_unchosen_versions(world, ranch, name):
     if any(move.sequence >= ranch.restored_change_count for move in model.list_future_moves(collar)):
         world.replanned_names.add(name)
     is_untold = name in world.ahead_names - world.warned_names - world.replanned_names
-    is_untold |= name in world.ahead_names and (name, device.list_versions()[0]) in world.withheld_versions
+    if name in world.ahead_names and (name, device.list_versions()[0]) in world.withheld_versions:
+        # A move that a farmer scheduled after the restore can already have replaced the lost version.
+        is_untold |= all(version <= world.version_floor for _, version in device.enforcements[:-1])
     if (
         is_untold
         and "storage_lost" not in device.faults
