@@ -39,7 +39,8 @@ def _may_block_operations(world, ranch, name):
     collar = ranch.collars.get(name)
     if collar and collar["confirmed_version"] > world.version_floor:
         return False
-    if is_restore_recent(world) and not (collar and collar["has_due_fence"]):
+    # Only for a collar with a due version does `has_due_fence` show that it has reported since the restore.
+    if is_restore_recent(world) and not (collar and collar["has_due_fence"] and collar["due_version"]):
         return True
     device = world.devices[name]
     has_lost_version = device.has_foreign_versions or any(
