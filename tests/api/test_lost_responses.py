@@ -11,12 +11,14 @@ import pytest
 import typer
 
 from cuesta.cli.main import COMMANDS, build_app, main
+from tests.reproductions.support.device_lists import serve_device_list
 from tests.reproductions.support.http_proxy import Proxy
 from tests.support.api import ADMIN_TOKEN, create_sample_ranch
 from tests.support.paddock_files import make_geojson
 from tests.support.resources import FEATURES, TOMORROW, WEBHOOK_URL, create_resources
 
 START = f"{TOMORROW:%Y-%m-%dT%H:%M}Z"
+MAX_RUN_TIME_S = 60  # This is shorter than the default retry timeout.
 ARGUMENTS = {
     "init": "{ranch_id}-new",
     "move": "heifers --to A --scheduled-moves keep",
@@ -70,13 +72,20 @@ ARGUMENTS = {
     "staff set-role": "{ranch_id} manager",
     "staff revoke-token": "{token_id}",
     "staff remove": "{ranch_id}",
+    "network-server import": "{import_arguments} --herd heifers",
     "cooperative set-gateway": "{gateway_id} --name New",
 }
 READING_VERBS = {"login", "list", "show", "log", "collars", "trace", "export", "keys", "key", "events"}
 READING_VERBS |= {"gateways", "ranches", "dawn", "find", "nodes"}
-# A forecast and a test message change no ranch, and poll for their results. The others need a network
-# server, and write as `collars import` and `cooperative set-gateway` do.
-OMITTED_COMMANDS = {"forecast", "notifications test", "network-server import", "network-server name-gateways"}
+# A forecast and a test message change no ranch, and poll for their results. `name-gateways` sends the
+# request of `cooperative set-gateway` for every unnamed gateway of the shared server.
+OMITTED_COMMANDS = {"forecast", "notifications test", "network-server name-gateways"}
+# Each has the proxy's action, the retry timeout, and the exit status if nothing was saved.
+LASTING_FAULTS = [
+    ((500, {}, True), 0, 1),
+    ("truncate_response", 0.05, 1),
+    ((404, {}, False), 0, 2),
+]
 
 
 class Outcome(NamedTuple):
@@ -128,6 +137,8 @@ def run_behind_proxy(server, monkeypatch, tmp_path, capsys):
             values = await create_resources(
                 ranch, is_staff=name.startswith("staff"), is_released=name == "release undo"
             )
+        if name == "network-server import":
+            values["import_arguments"] = shlex.join(serve_device_list(values["new_dev_eui"])[2:])
         indices = itertools.count()
         proxy.select_action, proxy.log = lambda *_: select_action(next(indices)), []
         options = (
@@ -136,10 +147,11 @@ def run_behind_proxy(server, monkeypatch, tmp_path, capsys):
         monkeypatch.setattr(
             sys, "argv", shlex.split(f"cuesta {name} {options} {ARGUMENTS[name].format(**values)}")
         )
-        exit_status = await asyncio.to_thread(call_main)
+        exit_status = await asyncio.wait_for(asyncio.to_thread(call_main), retry_timeout_s + MAX_RUN_TIME_S)
         is_saved = any(
             method != "GET" and status < 300 and "dry_run=true" not in path and not path.endswith("/strips")
             for method, path, _, status in proxy.log
+            if status is not None
         )
         return Outcome(exit_status, " ".join(capsys.readouterr().err.split()), is_saved, len(proxy.log))
 
@@ -159,12 +171,33 @@ async def test_command_states_its_outcome(run_behind_proxy, name):
         repeated = await run_behind_proxy(name, 90, inject_fault("drop_response", [index]))
         assert (repeated.exit_status, repeated.response_count) == (0, normal.response_count + 1), repeated
 
-        outcome = await run_behind_proxy(name, 0, inject_fault((500, {}, True), range(index, sys.maxsize)))
-        if outcome.exit_status == 0 or "the change was saved" in outcome.errors:
-            assert outcome.is_saved, outcome
-        else:
-            assert outcome.exit_status == 1, outcome
-            assert ("may have been saved" in outcome.errors) == outcome.is_saved, outcome
+        for action, retry_timeout_s, exit_status in LASTING_FAULTS:
+            outcome = await run_behind_proxy(
+                name, retry_timeout_s, inject_fault(action, range(index, sys.maxsize))
+            )
+            if outcome.exit_status == 0 or "the change was saved" in outcome.errors:
+                assert outcome.is_saved, (action, outcome)
+            else:
+                assert outcome.exit_status == (1 if outcome.is_saved else exit_status), (action, outcome)
+                assert ("may have been saved" in outcome.errors) == outcome.is_saved, (action, outcome)
+
+
+async def test_acceptance_of_an_invitation_states_its_outcome(server, ranch, run_command):
+    async def accept_invitation(first_action, exit_status):
+        actions = iter([first_action])
+        code = (
+            await server.send_request("POST", f"/v1/ranches/{ranch.id}/invitations", {"name": "Bea"})
+        ).json["code"]
+        with Proxy(server.url, lambda *_: next(actions, "forward")) as proxy:
+            output = await run_command(
+                f"devices accept '{proxy.url}/console/#invitation={code}'", exit_status
+            )
+            proxy.shutdown()
+        return " ".join(output.split())
+
+    assert "as Bea" in await accept_invitation("drop_response", 0)
+    assert "may have been used" in await accept_invitation((200, {}, True), 1)
+    assert "may have been used" not in await accept_invitation((404, {}, False), 2)
 
 
 async def test_wait_for_a_test_message_ends(ranch, run_command, monkeypatch):

@@ -125,8 +125,12 @@ def omit_live_fields(reply):
 
 
 async def read_all_rows(database):
-    """Omit the record of attempts, and the columns that a ranch's lock and a running forecast change."""
-    volatile_columns = {"ranches": "revision, plan_time", "forecasts": "running_until, ranches"}
+    """Omit the record of attempts, and the columns that locks, forecasts and authentication change."""
+    volatile_columns = {
+        "ranches": "revision, plan_time",
+        "forecasts": "running_until, ranches",
+        "tokens": "last_used_at",
+    }
     tables = await database.fetch(
         """SELECT tablename FROM pg_tables
         WHERE schemaname = current_schema AND tablename <> 'decided_requests'"""
@@ -156,16 +160,19 @@ async def test_a_write_is_applied_once_and_only_as_it_was_sent(ranch, operation)
     path += "?filename=farm.geojson" if path.endswith("/imports/paddocks") else ""
     key = str(uuid.uuid4())
 
-    async def send_request(body, key):
+    async def send_request(body, key, suffix=""):
         content = body.encode() if isinstance(body, str) else body
         return await ranch.server.send_request(
-            method, path, content, token=token, headers={"Idempotency-Key": key}
+            method, path + suffix, content, token=token, headers={"Idempotency-Key": key}
         )
 
+    initial_rows = await read_all_rows(ranch.database)
+    reply = await send_request(body, f"query {key}", f"{'&' if '?' in path else '?'}unknown_parameter=1")
+    assert_problem(reply, 422, "invalid_request", "unknown_parameter")
     if not is_upload:
         reply = await send_request({**(body or {}), "unknown_field": 1}, f"other {key}")
         assert_problem(reply, 422, "invalid_request", "unknown_field")
-    initial_rows = await read_all_rows(ranch.database)
+    assert await read_all_rows(ranch.database) == initial_rows
     first = await send_request(body, key)
     assert first.status < 300, first.text
     rows = await read_all_rows(ranch.database)

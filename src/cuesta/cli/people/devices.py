@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from cuesta.cli.common.errors import CommandError
+from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.common.logins import Login, load_logins, save_login
 from cuesta.cli.common.session import Columns, Session, api_command
 from cuesta.cli.people.common import DeviceOption, print_invitation
@@ -56,7 +56,10 @@ def accept_invitation(
 
     try:
         token = asyncio.run(exchange_code())
-    except (ApiError, InvalidArgumentError, UnavailableError) as error:
+    except UnavailableError as error:
+        message = f"the API is unavailable ({error}). The invitation may have been used."
+        raise CommandError(message, EXIT_FAILURE) from None
+    except (ApiError, InvalidArgumentError) as error:
         raise CommandError(str(error)) from None
     # The invitation is now used up, so the token must survive a failure of the further requests.
     save_login(Login(token.token, [url], ranch_id=token.ranch_id, is_observer=token.role == "observer"))
