@@ -11,6 +11,7 @@ from anyio.from_thread import start_blocking_portal
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import snap_point
+from cuesta.server.workers.stalled_writes import PAUSE_REASON
 from tests.support.node_harness import start_harness
 from tests.support.shapes import convert_offset, make_polygon, make_rectangle
 from tests.support.uplinks import encode_uplink_copies
@@ -63,7 +64,8 @@ class ConsoleRanch:
         headers = {"Authorization": f"Bearer {token or self.admin_token}"}
         for _ in range(30):
             response = self._http.fetch(url, method=method, headers=headers, data=body or None)
-            if response.status != 503 or response.json()["code"] != "stale_attempt":
+            # A busy machine can pause the node. Any other stale attempt would be a bug.
+            if response.status != 503 or PAUSE_REASON not in response.text():
                 break
             time.sleep(1)
         assert response.ok, response.text()
