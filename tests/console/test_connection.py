@@ -5,8 +5,10 @@ import re
 import pytest
 from playwright.sync_api import expect
 
+from tests.reproductions.support.http_proxy import Proxy
 from tests.support.browser import (
     CORNERS,
+    TIMEOUT_MS,
     check_screen,
     click_button,
     draw_ring,
@@ -163,3 +165,25 @@ def test_download_that_a_proxy_damaged_is_not_saved(ranch, desktop, button_name,
     click_button(desktop, button_name)
     expect(desktop.get_by_role("dialog")).to_contain_text("The download failed")
     assert downloads == []
+
+
+def test_ranch_opens_although_its_map_takes_longer_than_the_request_timeout(backend, ranch, desktop):
+    def select_action(_, path, __):
+        return "throttle_response" if "/hazards?" in path else "forward"
+
+    with Proxy(backend.cluster.url, select_action) as proxy:
+        desktop.goto(f"{proxy.url}/console/#token={ranch.create_token()['token']}")
+        expect(desktop.get_by_role("link", name="cows")).to_be_visible(timeout=2 * TIMEOUT_MS)
+        proxy.shutdown()
+
+
+def test_move_is_repeated_after_a_stale_attempt(ranch, desktop):
+    def refuse_attempt(route):
+        problem = {"status": 503, "code": "stale_attempt"}
+        route.fulfill(status=503, content_type="application/problem+json", json=problem)
+
+    ranch.sign_in(desktop)
+    desktop.route("**/edits?expected_changes=*", refuse_attempt, times=1)
+    start_move(desktop, "cows", "River")
+    send_move(desktop)
+    assert len(ranch.list_items("edits")) == 1

@@ -4,17 +4,20 @@ import contextlib
 import http.client
 import socket
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import urlsplit
 
 FORWARDED_HEADERS = ("content-type", "content-encoding", "retry-after", "file-size")
+THROTTLED_DURATION_S = 17
 
 
 class ProxyHandler(BaseHTTPRequestHandler):
     """Follows `server.select_action(method, path, headers)`.
 
-    An action is "forward", "drop_request", "drop_response", "truncate_response" or the replacement
-    (status, headers, is_forwarded), with which the upstream gets the request only if `is_forwarded` is true.
+    An action is "forward", "drop_request", "drop_response", "truncate_response", "throttle_response" or the
+    replacement (status, headers, is_forwarded), with which the upstream gets the request only if
+    `is_forwarded` is true.
     """
 
     protocol_version = "HTTP/1.1"
@@ -53,6 +56,11 @@ class ProxyHandler(BaseHTTPRequestHandler):
         for name, value in [*headers, ("Content-Length", str(len(content)))]:
             self.send_header(name, value)
         self.end_headers()
+        if action == "throttle_response":
+            for _ in range(THROTTLED_DURATION_S):
+                self.wfile.write(content[:1])
+                content = content[1:]
+                time.sleep(1)
         self.wfile.write(content)
         return None
 

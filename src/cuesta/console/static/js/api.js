@@ -94,7 +94,8 @@ export class ApiClient {
     for (const [name, value] of Object.entries(query)) {
       for (const item of [value ?? []].flat()) url.searchParams.append(name, item);
     }
-    const signals = [AbortSignal.timeout(timeoutMs ?? REQUEST_TIMEOUT_MS), signal].filter(Boolean);
+    const timeout = createIdleTimeout(timeoutMs ?? REQUEST_TIMEOUT_MS);
+    const signals = [timeout.signal, signal].filter(Boolean);
     const response = await fetch(url, {
       method,
       body,
@@ -102,12 +103,30 @@ export class ApiClient {
       cache: "no-store",
       signal: AbortSignal.any(signals),
     }).catch(throwNetworkError);
-    if (response.ok) return readBody(response).catch(throwNetworkError);
+    if (response.ok) return readBody(timeout.watchResponse(response)).catch(throwNetworkError);
     const error = await parseProblem(response).catch(throwNetworkError);
     if (error.status === 401) this.#credentials.onUnauthorized?.(error);
     if (error.status === 403) this.#credentials.onForbidden?.();
     throw error;
   }
+}
+
+/** Each chunk of a body restarts the timeout, because a large map takes minutes on a slow link. */
+function createIdleTimeout(timeoutMs) {
+  const controller = new AbortController();
+  let timer;
+  function restartTimer() {
+    clearTimeout(timer);
+    timer = setTimeout(() => controller.abort(), timeoutMs);
+  }
+  function transform(chunk, output) {
+    restartTimer();
+    output.enqueue(chunk);
+  }
+  const watchResponse = ({ body, headers }) =>
+    new Response(body?.pipeThrough(new TransformStream({ transform })), { headers });
+  restartTimer();
+  return { signal: controller.signal, watchResponse };
 }
 
 /** A proxy can truncate a file, or replace it with a web page. */
