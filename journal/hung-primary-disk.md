@@ -44,3 +44,5 @@ single flush of over 10 s now causes a failover. No successor is chosen while th
 for about 3 s after another failover.
 
 `tests/cluster/test_hung_disks.py` hangs each machine's disk under writes, and also fails and slows the primary's.
+`tests/server/test_database_faults.py` requires a confirmed release within the manual's 20 s. In one run on a shared machine, that took
+11.9 s with the primary's disk hung, 6.8 s with a standby's, and under 1 s after a killed recovery.

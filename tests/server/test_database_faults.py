@@ -8,7 +8,7 @@ import pytest_asyncio
 from tests.support import database_faults as faults
 from tests.support.cluster import find_roles
 from tests.support.node_harness import start_harness
-from tests.support.release_load import FAILOVER_TIMEOUT_S, generate_load, release_ranch
+from tests.support.release_load import generate_load, release_ranch
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -31,8 +31,7 @@ async def database(harness):
 
 
 async def release_ranches(collars):
-    """The failover can take all of its time, and the client's repetition and the delivery follow it."""
-    await asyncio.gather(*(release_ranch(each, 2 * FAILOVER_TIMEOUT_S) for each in collars))
+    await asyncio.gather(*(release_ranch(each) for each in collars))
 
 
 @faults.REQUIRES_DISK_FAULTS
