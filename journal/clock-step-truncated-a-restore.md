@@ -14,4 +14,7 @@ The restore reads the commits of the few segments around the target with `pg_wal
 at the target itself, it stops up to one segment early. Errors below 30 s are not detected. If the upload times were lost, as by a copy of
 the bucket, PostgreSQL's own rule applies.
 
+The early stop has no fix. A commit 5 s before the target and one 5 s after it leave the same archive, if the clock's errors differ by 10 s.
+`test_commit_of_a_wrong_clock_is_restored_only_if_it_preceded_the_target` has both histories.
+
 `test_wrong_timestamps_do_not_move_the_target` has the rule, and `tests/cluster/test_archive_restore.py` restores to such positions.

@@ -57,6 +57,7 @@ run. The host names in heartbeats, the wait of 2.5 s and the code `node_resumed`
 
 The cost is four small requests a second from each node to each load balancer. A new release without a correct clock needs one
 repetition if it arrives in the second after a pause in which its ranch was changed: nothing tells it from the stale one.
+`test_a_resumed_load_balancer_passes_a_new_release_of_a_wrong_clock` and the test before it have these two histories.
 
 A fourth tester paused a node together with its clocks, as some hypervisors do, so that it noticed nothing. The transaction now also
 compares the database's clock with the node's prediction from before the request, which costs one statement.

@@ -311,6 +311,23 @@ def test_wrong_timestamps_do_not_move_the_target(commit_and_upload_times_s, expe
     assert select_target_lsn(commits, time) == f"0/{expected_index}"
 
 
+STOPS_EARLY = pytest.mark.xfail(strict=True, reason="Only the upload bounds the time of a wrong timestamp.")
+
+
+@pytest.mark.parametrize(
+    ("true_time_s", "clock_error_s"), [(5, 3595), pytest.param(-5, 3605, marks=STOPS_EARLY)]
+)
+def test_commit_of_a_wrong_clock_is_restored_only_if_it_preceded_the_target(true_time_s, clock_error_s):
+    """Both histories leave the same archive. Stopping early never restores what the operator undoes."""
+    time = datetime.now(UTC)
+    uploaded_at = time + timedelta(seconds=20)
+    commits = [
+        Commit("0/0", time + timedelta(seconds=true_time_s + clock_error_s), uploaded_at),
+        Commit("0/1", time + timedelta(seconds=10), uploaded_at),
+    ]
+    assert select_target_lsn(commits, time) == ("0/0" if true_time_s > 0 else "0/1")
+
+
 async def test_segments_are_not_padded_while_uploads_fail(postgres):
     url = postgres.nodes[0].superuser_url
     data_directory = postgres.nodes[0].directory / "data"

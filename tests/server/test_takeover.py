@@ -10,6 +10,7 @@ from pyreqwest.client import ClientBuilder
 
 from cuesta.client.api import CuestaClient
 from cuesta.cluster.tasks import wait_until
+from tests.reproductions.support.violations import assert_no_violations, mark_open_bug
 from tests.support.cluster import connect_database
 from tests.support.node_harness import start_harness
 
@@ -197,6 +198,17 @@ async def test_a_release_that_waited_in_a_load_balancer_removes_no_newer_fence(
     assert not (await collar.ranch.get_herd("herd")).is_released
     await asyncio.sleep(int((await response).get_header("Retry-After")))
     assert (await start_write(harness, f"{url}/release", {}, clock_error_s)).status == 201
+
+
+@mark_open_bug(depends_on_timing=True)
+async def test_a_resumed_load_balancer_passes_a_new_release_of_a_wrong_clock(harness, collar):
+    """The node gets the same request as in the previous test, where it must refuse it."""
+    async with pause_load_balancer(harness, collar) as url:
+        await asyncio.sleep(1)
+        await collar.save_edit()
+    status = (await start_write(harness, f"{url}/release", {}, -600)).status
+    assert status in (201, 503)
+    assert_no_violations([] if status == 201 else ["a release that was sent after the pause got 503"])
 
 
 @pytest.mark.parametrize("clock_error_s", [-600, 600, None])
