@@ -13,7 +13,8 @@ The [choice between ranges of timelines](rehearsal-took-over-the-archive.md) use
 ## Fix
 
 The restore also reads each range's last commit, whose time a copy keeps. It proceeds if that confirms the highest range
-that the upload times allow, and otherwise asks. Commit times alone were rejected, because a primary's clock can be wrong.
+that the upload times allow, or one whose last upload closely followed its commit. Otherwise it asks.
+Commit times alone were rejected, because a primary's clock can be wrong.
 Recording the bucket's time in each object would not cover existing archives.
 
 ## Cost

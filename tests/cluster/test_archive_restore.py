@@ -405,9 +405,13 @@ async def test_rehearsal_leaves_the_archive_to_the_database_that_keeps_running(
         await Host(deployment_directory, directory / "copy").restore_and_add_ranch("rehearsed")
         await asyncio.sleep(MAX_COPY_REORDERING.seconds + 2)  # The bucket's times are whole seconds.
         await add_ranch(database, "later")
+    bucket = host.bucket
     host = Host(deployment_directory, directory / "new")
     assert await host.restore_ranch_ids() == {"archived", "later"}
     assert await host.restore_ranch_ids(RecoveryTarget(timeline=500)) == {"archived", "rehearsed"}
+    # Retention can delete every segment of the running database that preceded the rehearsal.
+    bucket.delete_objects(sorted(bucket.list_objects("wals/00000001"))[:-1])
+    assert find_current_timeline(bucket) == 1
     # A copy of the bucket writes the rehearsal's timeline last.
     await copy_objects_in_place(host.bucket, host.bucket.list_objects(""))
     with pytest.raises(ClusterError, match="--timeline"):

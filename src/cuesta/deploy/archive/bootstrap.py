@@ -16,7 +16,7 @@ import msgspec
 
 from cuesta.deploy.archive.base_backups import BaseBackup, download_base_backup, select_uploaded_backups
 from cuesta.deploy.archive.bucket import Archive, Bucket
-from cuesta.deploy.archive.target_times import find_last_commit_time, find_target_lsn
+from cuesta.deploy.archive.target_times import find_last_commit, find_target_lsn
 from cuesta.deploy.archive.timelines import (
     find_missing_file,
     has_own_wal,
@@ -64,8 +64,8 @@ class RecoveryTarget(msgspec.Struct, frozen=True):
             return
         if self.time:
             segments = list_replayed_segments(bucket, backup, self.timeline).items()
-            reached_at = find_last_commit_time(bucket, dict(item for item in segments if item[0] < name))
-            if reached_at and reached_at > self.time:
+            commit = find_last_commit(bucket, dict(item for item in segments if item[0] < name))
+            if commit and commit.committed_at > self.time:
                 return
         elif self.allows_gap:
             return

@@ -62,8 +62,8 @@ def select_target_lsn(commits: list[Commit], time: datetime) -> str | None:
     return uncertain_lsn
 
 
-def find_last_commit_time(bucket: Bucket, upload_times: dict[str, datetime]) -> datetime | None:
-    """Return the time of the last commit in the segments of `upload_times`, at most that of its upload.
+def find_last_commit(bucket: Bucket, upload_times: dict[str, datetime]) -> Commit | None:
+    """Return the last commit in the segments of `upload_times`.
 
     Return None if the last segments have no commit or are unreadable, because a restore may not need them.
     """
@@ -71,7 +71,7 @@ def find_last_commit_time(bucket: Bucket, upload_times: dict[str, datetime]) -> 
     with suppress(ClusterError, OSError):
         for segment_count in (1, MAX_IDLE_SEGMENT_COUNT):
             if commits := _list_commits(bucket, dict(segments[-segment_count:])):
-                return min(commits[-1].committed_at, commits[-1].uploaded_at)
+                return commits[-1]
     return None
 
 

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from cuesta.deploy.archive.base_backups import BaseBackup, list_base_backups
 from cuesta.deploy.archive.bucket import Bucket
-from cuesta.deploy.archive.target_times import find_last_commit_time
+from cuesta.deploy.archive.target_times import find_last_commit
 from cuesta.deploy.archive.wal import (
     SEGMENT_BYTES,
     download_wal_file,
@@ -30,6 +30,7 @@ from cuesta.deploy.errors import ClusterError
 TIMELINE_RANGE_SIZE = 500
 MAX_COPY_REORDERING = timedelta(seconds=30)  # A copy of a bucket writes several objects at once.
 
+_MAX_UPLOAD_DELAY = timedelta(minutes=1)
 _CONCURRENCY_PERIOD = timedelta(minutes=5)
 _HISTORY_LINE_PATTERN = re.compile(rb"^(\d+)\t([0-9A-F]+)/([0-9A-F]+)", re.MULTILINE)
 
@@ -62,19 +63,21 @@ def find_current_timeline(bucket: Bucket) -> int:
 def _list_latest_ranges(bucket: Bucket) -> set[int]:
     """Return each range that can be the latest. A copy changes upload times, and a wrong clock commit times.
 
-    One range remains if the last commit confirms the highest one that the uploads allow.
+    One range remains if the uploads allow that of the last commit, and it is the highest or was not copied.
     """
     segments = sorted(list_segments(bucket, format_segment_name(1, 0)).items())
     candidates = set(_list_last_uploaded_ranges(segments))
-    commit_times = {
-        index: committed_at
+    commits = {
+        index: commit
         for index, items in groupby(segments, lambda item: get_timeline(item[0]) // TIMELINE_RANGE_SIZE)
-        if (committed_at := find_last_commit_time(bucket, dict(items)))
+        if (commit := find_last_commit(bucket, dict(items)))
     }
-    if not candidates or not candidates <= commit_times.keys():
+    if not candidates or not candidates <= commits.keys():
         return candidates
-    latest = max(commit_times, key=commit_times.__getitem__)
-    return {latest} if latest == max(candidates) else candidates | {latest}
+    latest, commit = max(commits.items(), key=lambda item: min(item[1].committed_at, item[1].uploaded_at))
+    is_original = abs(commit.uploaded_at - commit.committed_at) < _MAX_UPLOAD_DELAY
+    is_confirmed = latest == max(candidates) or (is_original and latest in candidates)
+    return {latest} if is_confirmed else candidates | {latest}
 
 
 def _list_last_uploaded_ranges(segments: list[tuple[str, datetime]]) -> list[int]:
