@@ -117,3 +117,14 @@ looked like a backlog. An escaped report that follows an old one with an equal a
 Of the next 5,000, seed 901189 hides an escape until the next report, and is an expected failure. A crash erased an ordinary uplink, the counter was reset, and
 the replay came three counters after an escaped report. A real return after two lost uplinks has the same webhooks. Only a challenge before every return
 that follows a gap would be safe for both, and that would show those ordinary returns one report late.
+
+## The design that would close the kind
+
+After these fixes, 4 of 20,000 runs from seed 700,000 were unsafe, and all four also fail in release 0.4.0. Each fix removes its own case, but the rate has not
+measurably fallen. The common cause is that an escape counts as certain, and a near counter as proof, unless some rule finds a reason for doubt. The opposite default is untried:
+
+- An end is certain only if the log has every counter from the escape's first report to its return. Any escape with a lost uplink is then uncertain.
+- A return needs the very next counter, a higher version or a challenge. An ordinary return after a lost uplink then shows one report late.
+- A replay with exactly the next counter would remain. Only a challenge before every return, or a report counter that survives a reset, removes it.
+
+Model seed 41190075 has a further event that is decidable: a version from after the restore shows that the escape is live, but the owner does not know which versions those are.

@@ -115,8 +115,9 @@ def test_all_faults_together_merge_no_escapes(seed):
 
 
 @pytest.mark.xfail(strict=True, reason="The webhooks equal those of a return after two lost uplinks.")
-def test_a_replay_of_an_uplink_that_a_crash_erased_before_a_counter_reset_hides_no_escape():
-    [(_, world)] = run_worlds(FAULTS, [901189])
+@pytest.mark.parametrize("seed", [716388, 901189])
+def test_a_replay_of_an_uplink_that_a_crash_erased_before_a_counter_reset_hides_no_escape(seed):
+    [(_, world)] = run_worlds(FAULTS, [seed])
     assert world.hidden_escapes == []
 
 
@@ -124,3 +125,10 @@ def test_a_replay_of_an_uplink_that_a_crash_erased_before_a_counter_reset_hides_
 def test_delays_and_losses_at_a_rejoin_divide_no_escape():
     [(_, world)] = run_worlds(DECIDABLE_FAULTS, [931])
     assert list_errors(world) == []
+
+
+@pytest.mark.xfail(strict=True, reason="An escape that lacks a frame counter can count as certain.")
+@pytest.mark.parametrize("seed", [711241, 713126, 719299])
+def test_all_faults_together_state_no_wrong_end_as_certain(seed):
+    [(_, world)] = run_worlds(FAULTS, [seed])
+    assert all(any(each.is_uncertain for each in escapes) for _, escapes in list_errors(world))
