@@ -31,10 +31,21 @@ repeats the dry run, fails unless that has a risk which the first one lacked, an
 | `plan_changed` directly after a dry run | With a new risk | Only while a report can be unwritten, and with that second dry run |
 | `plan_changed` for an undo with `scheduled_moves=cancel` | After any change of another author | Only where the model requires it |
 | `unknown_version` | In any ranch with a restored fence | If the operation changes the herd of a collar whose due move is from the backup and stays the same, and that collar is awaited or keeps reporting a lost version |
-| A new `due_version` for a collar with a lost version | If the backend flagged it `silent` | If the model has delivered no report for 30 minutes, the restore is that old, and its herd has changed |
+| A new `due_version` for a collar with a lost version | If the backend flagged it `silent` | If no report of the last 30 minutes must have been written, the restore is that old, and its herd has changed |
 
 A search of 09eadc7 failed on seed 32000001, where a report added a risk during a review that a refused request had interrupted. In seeds
 31000056 and 31000485, the model did not count an import's change of herd as a farmer's choice. The backend was right in all three.
+
+The stricter model then failed on these seeds, each time because its own prediction was wrong:
+
+| Seeds | What the model had missed |
+|---|---|
+| 72000013, 41190041, 41190120 | A move from after the restore had already replaced the lost version. |
+| 72000024, 41190057 | A collar without a due version is awaited too. |
+| 41000108 | The author of a due fence is whoever assigned it last, also if its move is older than the undone change. |
+| 41220018 | The backup knows a retired collar's version. |
+| 41190061 | An hour of the model's time can pass within one batch of contacts. |
+| 41190074, 41190136 | A collar with a lost version [awaits a farmer again](registration-after-a-restore.md) if it is transferred before a chosen fence arrives. |
 
 ## New checks
 

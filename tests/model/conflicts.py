@@ -28,10 +28,12 @@ def is_restore_recent(world):
 
 
 def may_be_silent(world, name):
-    """An uplink with an old timestamp need not count as a contact."""
+    """An uplink need not count if its timestamp is old, or if it is unwritten. Steps skip hours at once."""
+    device = world.devices[name]
     return all(
         uplink.sent_s + min(uplink.clock_error_s, 0) <= world.now_s - SILENCE_S
-        for uplink in world.devices[name].delivered_uplinks
+        for uplink, deadline in zip(device.delivered_uplinks, device.write_deadlines, strict=False)
+        if deadline < world.step_started_at
     )
 
 

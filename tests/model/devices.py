@@ -57,6 +57,7 @@ class Device:
         self.latest_uplink = None
         self.max_timestamp_s = -inf  # This covers the true and the stated time of every webhook.
         self.last_webhook_s = -inf
+        self.write_deadlines = []  # Each of `delivered_uplinks` is in the database by this monotonic time.
         self.is_in_coverage = True
         self.is_off_plan = self.has_foreign_versions = False
         self.has_sent_partial_report = False

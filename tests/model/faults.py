@@ -177,13 +177,18 @@ class Faults:
             versions |= {name: each["desired_version"] for name, each in ranch.collars.items()}
         # The backup includes what a farmer has chosen for a collar since the previous restore.
         untold_names = world.ahead_names - world.warned_names - world.replanned_names
-        self._backups.insert(0, (path, states, versions, untold_names))
+        known_versions = versions | {
+            name: max(world.devices[name].list_versions())
+            for ranch in world.ranches
+            for name in ranch.model.retired_dev_euis
+        }
+        self._backups.insert(0, (path, states, versions, known_versions, untold_names))
 
     async def restore_backup(self, step):
         if not self._backups:
             raise UnspecifiedError("there is no backup")
         world = self.world
-        path, states, versions, ahead_names = self._backups[step.age % len(self._backups)]
+        path, states, versions, known_versions, ahead_names = self._backups[step.age % len(self._backups)]
         async with Database(self._database_url) as database:
             if not step.keeps_uplink_orders:
                 async with database.write() as connection:
@@ -214,7 +219,10 @@ class Faults:
         world.backup_versions = dict(versions)
         world.warned_names, world.replanned_names = set(), set()
         world.ahead_names = ahead_names | {
-            name
-            for name, each in world.devices.items()
-            if max(each.list_versions()) > world.backup_versions[name]
+            name for name, each in world.devices.items() if max(each.list_versions()) > known_versions[name]
         }
+        world.entered_names = set()
+        for name, device in world.devices.items():
+            world.lost_versions |= {
+                (name, each) for each in device.list_versions() if each > known_versions[name]
+            }

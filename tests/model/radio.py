@@ -60,6 +60,7 @@ class Radio:
     async def send_uplink(self, name, uplink):
         self._world.devices[name].delivered_uplinks.append(uplink)
         await self.post_uplink(name, uplink, uplink.sent_s + uplink.clock_error_s)
+        self._world.devices[name].write_deadlines.append(self._world.contacts_written_at)
 
     async def post_uplink(self, name, uplink, timestamp_s, is_duplicate=False):
         world = self._world

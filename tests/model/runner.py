@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 import traceback
 from collections import Counter
 from dataclasses import dataclass
@@ -146,6 +147,7 @@ class Sequence:
         if not world.backend_lag_s:
             world.advance_time(1)
         world.announced_names.clear()
+        world.step_started_at = time.monotonic()
         is_for_all = isinstance(step, steps.SaveHazard | steps.RestoreBackup | steps.PruneHistory)
         for name in world.devices:
             if is_for_all or name == getattr(step, "dev_eui", None):

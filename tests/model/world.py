@@ -79,6 +79,7 @@ class World:
         self.backend_lag_s = self.network_offset_s = 0
         self.prune_cutoff_s = self.restored_s = -inf
         self.contacts_written_at = -inf  # By this monotonic time, the node has written every report.
+        self.step_started_at = -inf  # This is a monotonic time.
         self.ranches = [Ranch(ranch_id, Translator(ranch_id, SHAPES, self.epoch)) for ranch_id in RANCH_IDS]
         self.assignments = AssignmentLog()
         self.counts = Counter()
@@ -91,6 +92,8 @@ class World:
         self.announced_names = set()  # `changes.fences` has listed these names in the present step.
         self.ahead_names = set()  # These hold a lost version, and no farmer has chosen their fence since.
         self.replanned_names = set()  # These have had a move from after the restore in their plan.
+        self.entered_names = set()  # These have entered service since the restore.
+        self.lost_versions = set()  # Each is a collar's name, and a version of it that any restore has lost.
         self.withheld_versions = set()  # Each is a silent collar's name, and a reissue of the backup's fence.
         self.version_floor = -1  # Versions from after the latest restore are above this value.
         self.devices = {}
@@ -146,6 +149,7 @@ class World:
             names = model.collars.keys() - list_unmoved_collars(ranch.model, model)
         # A response cannot say which fence a collar that enters service has had since the backup.
         self.announced_names.update(names & ranch.model.collars.keys())
+        self.entered_names.update(model.collars.keys() - ranch.model.collars.keys())
         self.traces.record_operation(model, next(reversed(model.changes)), warnings)
         ranch.judge.record_operation(ranch.model, model, warnings)
         self.set_model(ranch, model)

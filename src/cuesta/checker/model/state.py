@@ -78,9 +78,9 @@ class RanchModel:
     timelines: dict[str, Timeline] = field(default_factory=dict)
     changes: dict[str, Change] = field(default_factory=dict)  # The key is the change's label.
     paddock_shapes: dict[str, str] = field(default_factory=dict)
-    # This maps a move's name to the author of the latest undo or cancellation that saved this due move as a
-    # new edit.
-    reassigning_authors: dict[str, str] = field(default_factory=dict)
+    # This maps a move's name to the sequence and the author of the latest undo or cancellation that saved
+    # this due move as a new edit.
+    reassigning_authors: dict[str, tuple[int, str]] = field(default_factory=dict)
     reassigned_moves: set[tuple[str, str]] = field(default_factory=set)  # Each is a timeline key and a name.
     # The API has shown, since the latest operation, that all collars of these herds have these due moves.
     delivered_moves: frozenset[tuple[str, str]] = frozenset()

@@ -52,7 +52,9 @@ def apply_operation(
         if (moves := ranch.timelines[key]) != (old_moves := before.timelines.get(key, ()))
     }
     if isinstance(operation, _Reversal):
-        ranch.reassigning_authors |= {ranch.get_current_move(key).name: author for key in deltas}
+        ranch.reassigning_authors |= {
+            ranch.get_current_move(key).name: (len(ranch.changes), author) for key in deltas
+        }
         # A move that stays due keeps its lack of a handover only while a collar may lack it.
         ranch.reassigned_moves |= {
             (key, move.name)

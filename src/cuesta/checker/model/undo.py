@@ -103,12 +103,12 @@ def protect_later_moves(before: RanchModel, ranch: RanchModel, undo: operations.
             if move.sequence > change.sequence
         ]
     elif isinstance(undo, operations.UndoEdit) and undo.scheduled_moves == "cancel":
-        authors += [
-            before.reassigning_authors.get(move.name, move.author)
+        assignments = [
+            before.reassigning_authors.get(move.name, (move.sequence, move.author))
             for old_moves, moves in pair_plans(before, ranch)
             for move in set(old_moves).difference(moves or ())
-            if move.sequence > change.sequence
         ]
+        authors += [author for sequence, author in assignments if sequence > change.sequence]
     if any(author != ranch.author for author in authors):
         raise RefusalError("plan_changed")
 
