@@ -36,6 +36,13 @@ segment, unless another promotion has since taken the same timeline.
 In release 0.4.0 the absence of one standby ended the refusal for both, so a snapshot of that time had none. A developer's test then lost
 acknowledged rows. The primary now admits only the host of a standby whose Patroni answers and which does not stream.
 
+## The demoted primary admitted its successor
+
+On a loaded machine, the test with three healthy nodes once lost every row after its snapshot, although the lease had been handed over.
+Delaying the standbys' Patroni reproduced that. The demotion restarted the former primary, which emptied its rules. The successor, not
+yet promoted, streamed from it, overwrote its own WAL, and crashed in the promotion. A detected rollback now leaves a file in the data
+directory, with which a restart keeps the rules. The copy removes that file.
+
 ## Cost and limits
 
 A standby reconnects up to 0.5 s later. If the other machine is silent, two or three probes of 3 s each time out first, and writes wait.

@@ -1,6 +1,7 @@
 """A primary that is rolled back together with its memory, as by a snapshot of its virtual machine."""
 
 import asyncio
+import signal
 from unittest.mock import AsyncMock
 
 import pytest
@@ -76,6 +77,31 @@ async def test_primary_that_resumes_from_a_snapshot_loses_no_commit(store, tmp_p
         await store.database.wait_until_healthy()
     query = f"SELECT array_agg(id) @> '{set(writer.acknowledged_at)}' FROM rows"
     await wait_until("the former primary has every row", lambda: query_condition(node.superuser_url, query))
+
+
+async def test_demoted_primary_overwrites_no_wal_before_the_promotion(store, tmp_path, monkeypatch):
+    node, *standbys = (store.database.nodes[index] for index in await find_roles(store.database))
+    hand_over = replication_guard._hand_over
+
+    async def hand_over_to_slow_successor(*arguments):
+        for standby in standbys:
+            standby.send_signal(signal.SIGSTOP)  # This stops only Patroni.
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(hand_over(*arguments))
+            query = "SELECT pg_is_in_recovery()"
+            await wait_until("the primary is demoted", lambda: query_condition(node.superuser_url, query))
+            await asyncio.sleep(1.5)  # Each standby tries to connect every 0.5 s.
+            for standby in standbys:
+                standby.send_signal(signal.SIGCONT)
+
+    monkeypatch.setattr(replication_guard, "_hand_over", hand_over_to_slow_successor)
+    async with RowWriter(store.database) as writer:
+        await wait_until_guarded(node)
+        await take_disk_image(node, tmp_path / "image")
+        await writer.wait_for_commits()
+        await resume_snapshot(node, tmp_path / "image")
+        assert not await writer.find_lost_rows()
+        await writer.wait_for_commits()
 
 
 @mark_open_bug(depends_on_timing=True)

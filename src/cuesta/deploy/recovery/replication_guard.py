@@ -20,6 +20,7 @@ from cuesta.deploy.recovery.peer import Peer
 from cuesta.deploy.recovery.wal_comparison import WalComparison, compare_wal
 
 RULES_FILE = "replication_guard.conf"  # pg_hba.conf includes this file, and postgres.sh empties it.
+ROLLBACK_FILE = "rolled_back"  # While the data directory has this file, postgres.sh keeps the rules.
 CHECK_INTERVAL_S = 0.5
 FALLBACK_INTERVAL_S = 3
 IS_REFUSING = "SELECT bool_or(auth_method = 'reject') FROM pg_hba_file_rules"
@@ -121,8 +122,13 @@ def _list_streaming_names(config: DatabaseStartConfig, status: dict[str, Any]) -
 async def _verify_standbys(client: Client, config: DatabaseStartConfig, status: dict[str, Any]) -> bool:
     """Return whether the standbys may connect. If one has WAL that this node lacks, give up the lease."""
     comparisons = await _compare_standbys(client, config, config.local_node, status["timeline"])
+    marker_path = Path(config.data_directory, ROLLBACK_FILE)
+    if not comparisons:
+        return False
     if not any(each.is_divergent for each in comparisons.values()):
-        return bool(comparisons)
+        await asyncio.to_thread(marker_path.unlink, missing_ok=True)
+        return True
+    await asyncio.to_thread(marker_path.touch)  # The demotion's restart can precede the promotion.
     logger.error("standby_has_unknown_wal", node=config.name)
     if not _list_streaming_names(
         config, status
