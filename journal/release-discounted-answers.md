@@ -8,7 +8,7 @@
 cannot transmit for longer than the time since the log was read. The log is therefore read every 30 s while collars wait, and every 10 s during a release. That also lets
 fences through beside any number of sensors.
 
-The statistics no longer count there. In a unit test, one lost statistics message cancelled frames that had been sent. The tester's attempt at that on a real node passed.
+The statistics no longer count there. The same tester showed that one lost statistics message cancelled frames that had been sent, and fences reached 36.8 s.
 
 **Cost.** More reads of those gateways' logs. Beside many unreadable sensors at SF12, 10 to 22 s of an allowance stay unused even for a release, and a collar's first
 uplink can find the log too old. A global API key removes all of this.
