@@ -11,12 +11,14 @@ Rows with one name were always corners.
 
 ## Fix
 
-Rows of water are an outline only if they are numbered or closed. Otherwise troughs and a pond look the same, and points
+Rows of water are an outline only if they are labelled or closed. Otherwise troughs and a pond look the same, and points
 are the safe reading: they claim no water where there is none.
+
+The first fix required numbers as labels. A tester found that corners A to D then became points.
 
 ## Cost
 
-A pond whose corners are neither numbered nor closed becomes points on its shore.
+A pond whose corners are neither labelled nor closed becomes points on its shore.
 
 ## Tests
 

@@ -245,6 +245,7 @@ def test_a_missing_or_contradictory_hemisphere_is_refused(row):
         ("name", ["Trough"] * 3, "water_point", False, ["Point"] * 3),
         ("remark", "abc", "water_point", False, ["Point"] * 3),
         ("kind", ["water_point", "", ""], None, False, ["Point"] * 3),
+        ("corner", "ABC", "water_point", False, ["Polygon"]),
         ("order", "123", "water_point", False, ["Polygon"]),
         ("name", ["Pond"] * 4, "water_point", True, ["Polygon"]),
         ("kind", ["hazard"] * 3, "water_point", False, ["Polygon"]),

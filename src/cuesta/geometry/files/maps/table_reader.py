@@ -121,7 +121,8 @@ def _read_corner_rows(rows: list[Row], is_point_table: bool, default_kind: Kind 
     location = f"{first.location} to {rows[-1].line_number}" if len(rows) > 1 else first.location
     feature = Feature(location, first.values.get("name", ""), first.values.get("kind"))
     is_water = (parse_kind(feature.declared_kind) or default_kind) == "water_point"
-    if is_ordered := all(re.fullmatch(_NUMBER, row.values.get("order", "")) for row in rows):
+    is_ordered = any(row.values.get("order") for row in rows)
+    if all(re.fullmatch(_NUMBER, row.values.get("order", "")) for row in rows):
         rows = sorted(rows, key=lambda row: float(row.values["order"]))
     with feature.capture_errors():
         corners = [_parse_corner(row) for row in rows]
