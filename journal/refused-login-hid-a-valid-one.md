@@ -15,6 +15,9 @@ After 401 or 403, a command that has saved nothing runs again with each earlier 
 each role was rejected, because roles change and tokens are revoked on the server. An equal signing key does not
 suffice, because a restored copy of a deployment has it too.
 
+The first fix ignored whose login it was. A tester found that a revoked viewer's `devices invite` then printed a link for
+the owner. A login now records its person's name, and only a release uses that of another or an unknown person.
+
 ## Tests
 
 `tests/api/test_saved_logins.py`.

@@ -20,7 +20,7 @@ def accept_invitation(server, run_command):
 
 async def test_a_revoked_login_yields_to_a_valid_one(server, ranch, run_command, accept_invitation):
     await accept_invitation(f"ranches/{ranch.id}", name="Owner", role="owner")
-    staff = await accept_invitation("staff", name=ranch.id)
+    staff = await accept_invitation("staff", name="Owner")
     await server.send_request("DELETE", f"/v1/staff/people/{staff['person_id']}")
     assert (await run_command(f"release --ranch {ranch.id} --json"))["author"] == "Owner"
     assert "as Owner" in await run_command(f"login --ranch {ranch.id}")
@@ -62,3 +62,12 @@ async def test_a_refused_command_uses_no_replaced_login_and_no_other_ranch_or_se
         assert "role" in await run_command("release", 2)
         other_server.shutdown()
     assert other_server.log == []
+
+
+async def test_only_a_release_uses_another_persons_login(server, ranch, run_command, accept_invitation):
+    await accept_invitation(f"ranches/{ranch.id}", name="Owner", role="owner")
+    viewer = await accept_invitation(f"ranches/{ranch.id}", name="Vet", role="viewer")
+    assert "role" in await run_command("tokens create Luis", 2)
+    await server.send_request("DELETE", f"/v1/ranches/{ranch.id}/tokens/{viewer['id']}")
+    assert "revoked" in await run_command("devices invite", 2)
+    assert "Owner" in await run_command("release", returns_errors=True)

@@ -21,6 +21,7 @@ class Login(msgspec.Struct, frozen=True, omit_defaults=True):
     public_key: str | None = None
     previous_keys: list[str] = []
     is_observer: bool = False
+    person_name: str | None = None  # Releases up to 0.4.0 did not save it.
 
     def resolve_urls(self) -> list[str]:
         return (
@@ -35,6 +36,9 @@ class Login(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def shares_server(self, other: "Login") -> bool:
         return any({self.data_directory, *self.urls} & {other.data_directory, *other.urls})
+
+    def shares_person(self, other: "Login") -> bool:
+        return self.person_name is not None and self.person_name == other.person_name
 
     def is_covered_by(self, later: "Login") -> bool:
         return (

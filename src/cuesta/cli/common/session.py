@@ -174,9 +174,14 @@ async def _try_sessions(sessions: Iterator[Session], function: Callable[[Session
                 message = f"the change was saved, but a later request of this command failed ({error})."
                 raise CommandError(message, EXIT_FAILURE) from None
             is_denied = isinstance(error, ApiError) and error.problem.status in _DENIAL_STATUSES
-            if not is_denied or (next_session := next(sessions, None)) is None:
+            request = error.attempt.request
+            # Only an emergency justifies acting as another person.
+            is_release = request.method == "POST" and request.path.endswith("/release")
+            usable = (each for each in sessions if is_release or each.login.shares_person(session.login))
+            if not is_denied or (next_session := next(usable, None)) is None:
                 raise
-            print_warning(f"{error}; trying an earlier saved login")
+            name = next_session.login.person_name
+            print_warning(f"{error}; trying an earlier saved login" + (f" of {name}" if name else ""))
             session = next_session
 
 

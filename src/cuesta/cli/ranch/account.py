@@ -39,7 +39,7 @@ async def initialize_ranch(
         summary = f"Created ranch {ranch_id} ({result.time_zone}). Select it with --ranch {ranch_id}."
         session.print_result(result, summary)
         return
-    await _save_session(session, (await ranch.create_token(author)).token, ranch_id, [])
+    await _save_session(session, (await ranch.create_token(author)).token, author, ranch_id, [])
     session.print_result(result, f"Logged in to ranch {ranch_id} ({result.time_zone}) as {author}.")
 
 
@@ -53,7 +53,12 @@ async def log_in(session: Session) -> None:
     ranch_id = identity.ranch_id and (await (await session.select_ranch()).get_ranch()).id
     other_ids = [each.ranch_id for each in identity.ranches if each.ranch_id and each.ranch_id != ranch_id]
     await _save_session(
-        session, session.login.token, ranch_id, other_ids, is_observer=identity.role == "observer"
+        session,
+        session.login.token,
+        identity.name,
+        ranch_id,
+        other_ids,
+        is_observer=identity.role == "observer",
     )
     scope = f"ranch {ranch_id}" if ranch_id else "all ranches"
     session.print_result(identity, f"Logged in to {scope} as {identity.name}. Saved in {get_logins_path()}.")
@@ -62,6 +67,7 @@ async def log_in(session: Session) -> None:
 async def _save_session(
     session: Session,
     token: str,
+    person_name: str,
     ranch_id: str | None,
     other_ranch_ids: list[str],
     *,
@@ -72,6 +78,7 @@ async def _save_session(
         replace(
             session.login,
             token=token,
+            person_name=person_name,
             ranch_id=ranch_id,
             other_ranch_ids=other_ranch_ids,
             is_observer=is_observer,
