@@ -27,6 +27,9 @@ their collars.
 A reviewer found that the first version returned a move only to the release from which it had been dropped. Under a later
 release it became an ordinary move, and fenced the herd. It is now added to that release's patch.
 
+An undo still got `superseded`. It is now applied to the plan that would resume, and the difference is written to the
+release's patch. It stays refused if that would remove a later transit fence, whose author no review would protect.
+
 ## Cost
 
 Loading the plans of a released herd takes one more query. A suspended move still cannot get another time: an edit's time

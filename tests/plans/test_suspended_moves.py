@@ -118,9 +118,67 @@ async def test_restored_release_includes_only_the_herds_split_since_its_undo(far
     assert await farmer.deliver() == [None, None, "A"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An undo does not see suspended moves.")
 async def test_undo_of_its_edit_drops_a_suspended_move(farmer):
     edit = await farmer.move("B", day=1)
     await farmer.post("/release")
     await farmer.undo(edit)
     assert (await farmer.get_herd())["suspended_moves"] == []
+
+
+@pytest.mark.parametrize("redo_time", [None, "during the release", "after the release"])
+@pytest.mark.parametrize("replaced_names", [[], ["B"]])
+@pytest.mark.parametrize("is_individual", [False, True])
+async def test_undo_of_a_suspended_move_suspends_the_one_that_it_replaced(
+    farmer, collars, is_individual, replaced_names, redo_time
+):
+    for name in [*replaced_names, "C"]:
+        edit = await farmer.move(name, collars if is_individual else HERD_ID, day=1)
+    await farmer.post("/release")
+    undo = await farmer.post(f"/changes/{edit['changes']['id']}/undo")
+    [warning] = [each for each in undo["warnings"] if each["code"] == "drops_suspended_moves"]
+    assert list_names(warning["moves"]) == ["C"]
+    assert list_names((await farmer.get_herd())["suspended_moves"]) == replaced_names
+    await farmer.undo(edit, refusal="superseded")
+    if redo_time == "during the release":
+        await farmer.post(f"/changes/{undo['changes']['id']}/undo")
+    assert (await farmer.get(f"/collars/{collars[0]}/plan"))["moves"] == []
+    assert await farmer.deliver() == [None] * 3
+    await farmer.post("/release/undo")
+    if redo_time == "after the release":
+        await farmer.post(f"/changes/{undo['changes']['id']}/undo")
+    moves = (await farmer.get(f"/collars/{collars[0]}/plan"))["moves"]
+    assert list_names(move["edit"] for move in moves) == (["C"] if redo_time else replaced_names)
+
+
+async def test_undo_of_a_suspended_pen_returns_to_the_earlier_one(farmer, collars):
+    first = await farmer.move("Pen", collars[:1])
+    second = await farmer.move("D", collars[:2])
+    await farmer.post("/release")
+    await farmer.undo(first, refusal="superseded")
+    await farmer.undo(second)
+    assert await farmer.deliver() == [None] * 3
+    await farmer.post("/release/undo")
+    assert await farmer.deliver() == ["Pen", "A", "A"]
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+async def test_undo_of_a_suspended_move_leaves_the_other_part_of_a_split(farmer, collars, is_copy):
+    await farmer.move("B", day=1)
+    edit = await farmer.move("C", day=1)
+    if not is_copy:
+        await farmer.post("/release")
+    await farmer.post("/herds", {"id": "cows", "dev_euis": collars[2:]})
+    if is_copy:
+        [edit] = (await farmer.get_herd("cows"))["scheduled_edits"]
+    await farmer.post("/release")
+    await farmer.undo(edit)
+    await farmer.post("/release/undo")
+    herd_ids = ["cows", HERD_ID] if is_copy else [HERD_ID, "cows"]
+    assert [await farmer.get_herd_plan(each) for each in herd_ids] == [["A", "B"], ["A", "C"]]
+
+
+async def test_no_undo_drops_the_origin_of_a_suspended_transit_fence(farmer):
+    edit = await farmer.move("B", day=1)
+    await farmer.move("C", day=2, path="/transit-moves")
+    await farmer.post("/release")
+    await farmer.undo(edit, refusal="superseded")

@@ -71,6 +71,8 @@ def revert_change(
 ) -> PlanState:
     """Act like `revert_patch`, but suspend again what was suspended, as long as the release lasts."""
     release_ids = _list_active_releases(state)
+    state = _revert_suspended_herd_moves(state, patch, herd_keys, release_ids)
+    state = _revert_suspended_pens(state, patch, release_ids)
     herds = dict(patch.herds)
     for key in herd_keys & herds.keys() & state.herds.keys():
         part, herd = herds[key], state.herds[key]
@@ -97,6 +99,72 @@ def is_revertible(state: PlanState, patch: Patch) -> bool:
     return (reverted.herds, reverted.release_patches) != (state.herds, state.release_patches) or any(
         cohort.individual_moves != state.get_origin(cohort).individual_moves for cohort in reverted.cohorts
     )
+
+
+def _revert_suspended_herd_moves(
+    state: PlanState, patch: Patch, herd_keys: Set[str], release_ids: Mapping[str, Sequence[str]]
+) -> PlanState:
+    """Undo `patch` in the release that has suspended all the moves that it added to a herd."""
+    resumed = resume_plans(state)
+    parts = {}
+    for key in sorted(herd_keys & state.herds.keys()):
+        added_keys = state.herds[key].find_part(patch)[1].added_keys
+        if not is_superseded(state.herds[key].moves, TimelinePatch(added_keys), state.now):
+            continue
+        for release_id in release_ids[key]:
+            suspended, copies = select_herd_part(state.release_patches[release_id], state.herds[key])
+            if not added_keys <= _list_keys(suspended.removed_moves):
+                continue
+            old_keys = _list_keys(resumed.herds[key].moves)
+            new_keys = _list_keys(revert_patch(resumed, Patch(patch.herds), {key}, "keep").herds[key].moves)
+            if old_keys - new_keys != added_keys:
+                continue  # The change is superseded, or a later transit fence depends on it.
+            part, restored_copies = select_herd_part(patch, state.herds[key])
+            restored = _select_keys(part.removed_moves, new_keys - old_keys)
+            state = replace(state, edit_copies=(*state.edit_copies, *copies, *restored_copies))
+            state = _toggle_dropped_keys(state, key, release_id, added_keys)
+            # The change can have dropped these from an earlier release, whose undo alone may resume them.
+            former_keys = patch.herds.get(key, part).suspended_keys
+            state = _suspend_herd_moves(state, key, release_ids[key], _select_keys(restored, former_keys))
+            state = _suspend_herd_moves(state, key, [release_id], _remove_keys(restored, former_keys))
+            parts[key] = _build_reverted_part(_select_keys(suspended.removed_moves, added_keys), restored)
+    return replace(state, suspended_drops=Patch(parts))
+
+
+def _revert_suspended_pens(
+    state: PlanState, patch: Patch, release_ids: Mapping[str, Sequence[str]]
+) -> PlanState:
+    """Undo `patch` in the release that has suspended all the individual moves that it added to a collar."""
+    if patch.herds or not state.release_patches:
+        return state
+    resumed = resume_plans(state)
+    reverted = revert_patch(resumed, patch, set(), "keep")
+    candidates = [
+        (release_id, cohort, part, _select_keys(suspended.removed_moves, part.added_keys))
+        for dev_euis, part in patch.collars
+        for release_id, release in state.release_patches.items()
+        for members, suspended in release.collars
+        if part.added_keys and part.added_keys <= _list_keys(suspended.removed_moves)
+        for cohort in resumed.partition_cohorts(dev_euis & members)[0]
+        if release_id in release_ids[cohort.herd_key]
+        and is_superseded(state.get_origin(cohort).individual_moves, part, state.now)
+    ]
+    parts = []
+    for release_id, old, part, dropped in candidates:
+        for new in reverted.partition_cohorts(old.dev_euis)[0]:
+            if new.individual_moves != old.individual_moves:
+                restored = _remove_keys(new.individual_moves, _list_keys(old.individual_moves))
+                state = _amend_release(
+                    state, release_id, new.dev_euis, partial(_remove_keys, keys=part.added_keys)
+                )
+                state = _suspend_individual_moves(state, release_id, new.dev_euis, restored)
+                parts.append((new.dev_euis, _build_reverted_part(dropped, restored)))
+    return replace(state, suspended_drops=Patch(collars=parts))
+
+
+def _build_reverted_part(dropped: Timeline, restored: Timeline) -> TimelinePatch:
+    """An undo of this part puts `dropped` wherever `restored` is by then, if there is such a move."""
+    return TimelinePatch(_list_keys(restored), dropped) if restored else _build_suspended_part(dropped)
 
 
 def _suspend_herd_moves(
@@ -212,3 +280,7 @@ def _list_keys(moves: Timeline) -> frozenset[int]:
 
 def _remove_keys(moves: Timeline, keys: Set[int]) -> Timeline:
     return tuple(move for move in moves if move.key not in keys)
+
+
+def _select_keys(moves: Timeline, keys: Set[int]) -> Timeline:
+    return tuple(move for move in moves if move.key in keys)

@@ -14,7 +14,7 @@ def compute_patch(before: PlanState, after: PlanState) -> Patch:
     herds = {key: _compare(herd.moves, after.herds[key].moves) for key, herd in before.herds.items()}
     for key, part in after.suspended_drops.herds.items():
         moves = herds[key].removed_moves + part.removed_moves
-        herds[key] = TimelinePatch(herds[key].added_keys, moves, part.suspended_keys)
+        herds[key] = TimelinePatch(herds[key].added_keys | part.added_keys, moves, part.suspended_keys)
     collars = after.suspended_drops.collars + [
         (cohort.dev_euis, _compare(before.get_origin(cohort).individual_moves, cohort.individual_moves))
         for cohort in after.cohorts

@@ -112,7 +112,7 @@ class PlanState:
     replaced_dev_euis: Mapping[str, str] = field(default_factory=dict)
     # While a herd is released, these are the releases' patches, by change id. They hold what is suspended.
     release_patches: Mapping[str, Patch] = field(default_factory=dict)
-    suspended_drops: Patch = field(default_factory=Patch)  # The operation has dropped these suspended moves.
+    suspended_drops: Patch = field(default_factory=Patch)  # The operation did this to suspended moves.
 
     @cached_property
     def herds_by_id(self) -> dict[str, Herd]:

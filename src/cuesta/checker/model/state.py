@@ -85,6 +85,8 @@ class RanchModel:
     # The API has shown, since the latest operation, that all collars of these herds have these due moves.
     delivered_moves: frozenset[tuple[str, str]] = frozenset()
     suspended_drops: tuple[Suspension, ...] = ()  # The operation that is being applied has dropped these.
+    # It has replaced these suspended moves by others. The key is the timeline key.
+    suspended_deltas: dict[str, Delta] = field(default_factory=dict)
     # This maps a transit fence's name to the time of its postponed destination, once that is replaced.
     postponed_destinations_s: dict[str, float] = field(default_factory=dict)
     max_move_count: int = 0  # This is the highest move count of any timeline so far.

@@ -18,6 +18,12 @@ def list_active_releases(ranch: RanchModel, herd_key: str) -> list[str]:
     return labels
 
 
+def list_suspending_releases(ranch: RanchModel, herd_key: str, key: str, moves: Timeline) -> list[str]:
+    """Return the labels of the herd's active releases that have each suspended all of `moves`."""
+    labels = list_active_releases(ranch, herd_key) if moves else []
+    return [each for each in labels if set(moves) <= set(_get_suspended_moves(ranch, each, key))]
+
+
 def drop_suspended_moves(ranch: RanchModel, herd_key: str, key: str, select_moves: MoveSelector) -> None:
     """`key` is `herd_key`, or the timeline key of one of the herd's collars."""
     for label in list_active_releases(ranch, herd_key):

@@ -39,6 +39,7 @@ def apply_operation(
 ) -> RanchModel:
     """Return the ranch after `operation`, or raise RefusalError or UnspecifiedError."""
     ranch = replace(before.copy(), author=author, delivered_moves=frozenset(), suspended_drops=())
+    ranch.suspended_deltas = {}
     _HANDLERS[type(operation)](ranch, operation)
     keys = [key for key, moves in ranch.timelines.items() if moves != before.timelines.get(key, ())]
     edits.record_postponed_destinations(before, ranch, keys)
@@ -62,6 +63,7 @@ def apply_operation(
             if (move := ranch.get_current_move(key)) != before.get_current_move(key)
             or (key, move.name) in before.delivered_moves
         }
+    deltas |= ranch.suspended_deltas
     changed_keys = {*deltas, *(each.timeline_key for each in ranch.suspended_drops)}
     ranch.changes[operation.label] = Change(
         len(ranch.changes),

@@ -7,10 +7,16 @@ from cuesta.checker.model.state import (
     Delta,
     RanchModel,
     RefusalError,
+    Suspension,
     UnspecifiedError,
     pair_plans,
 )
-from cuesta.checker.model.suspensions import restore_suspended_moves
+from cuesta.checker.model.suspensions import (
+    list_suspending_releases,
+    restore_suspended_moves,
+    suspend_moves,
+    take_suspended_moves,
+)
 
 
 def undo_change(ranch: RanchModel, undo: operations.UndoChange) -> None:
@@ -146,6 +152,7 @@ def _get_change(ranch: RanchModel, label: str) -> Change:
 def _revert_change(ranch: RanchModel, change: Change) -> dict[str, Delta]:
     """Return the deltas of `change`, including the dropped moves that are no longer suspended."""
     former_changes = dict(ranch.changes)
+    _revert_suspended_moves(ranch, change)
     deltas = restore_suspended_moves(ranch, change).deltas
     keys = [key for key in ranch.herd_keys.values() if revert_delta(ranch, key, deltas.get(key))]
     keys += [
@@ -157,6 +164,39 @@ def _revert_change(ranch: RanchModel, change: Change) -> dict[str, Delta]:
     if not keys and ranch.changes == former_changes:
         raise RefusalError("superseded")
     return deltas
+
+
+def _revert_suspended_moves(ranch: RanchModel, change: Change) -> None:
+    """Where one release has suspended all the moves that `change` added, revert it in what would resume."""
+    herd_keys = {key: key for key in ranch.herd_keys.values()}
+    if change.is_individual:
+        herd_keys = {collar.timeline_key: collar.herd_key for collar in ranch.collars.values()}
+    for key, herd_key in herd_keys.items():
+        delta = change.deltas.get(key)
+        if not (delta and (labels := list_suspending_releases(ranch, herd_key, key, delta.added))):
+            continue
+        if not set(delta.added).isdisjoint(ranch.list_live_moves(key)):
+            continue  # Another undo has made them pending again.
+        resumed = copy_without_releases(ranch)
+        moves = resumed.timelines[key]
+        drops = [each for each in change.suspended_drops if each.timeline_key == key]
+        former_moves = tuple(move for each in drops for move in each.moves)
+        if not revert_delta(resumed, key, Delta(delta.added, delta.dropped + former_moves)):
+            continue
+        if key == herd_key and set(moves).difference(resumed.timelines[key]) != set(delta.added):
+            continue
+        restored = tuple(move for move in resumed.timelines[key] if move not in moves)
+        for label in labels:
+            take_suspended_moves(ranch, label, key, set(delta.added).intersection)
+            suspend_moves(ranch, label, key, tuple(move for move in restored if move not in former_moves))
+        drops = [
+            each._replace(moves=tuple(move for move in each.moves if move in restored)) for each in drops
+        ]
+        restore_suspended_moves(ranch, change._replace(deltas={}, suspended_drops=tuple(drops)))
+        if restored:
+            ranch.suspended_deltas[key] = Delta(restored, delta.added)
+        else:
+            ranch.suspended_drops += tuple(Suspension(label, key, delta.added) for label in labels)
 
 
 def revert_delta(ranch: RanchModel, key: str, delta: Delta | None) -> bool:

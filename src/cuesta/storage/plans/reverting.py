@@ -7,6 +7,7 @@ from cuesta.domain.change_sets import compare_states
 from cuesta.domain.editing import ScheduledMovePolicy
 from cuesta.domain.patches import build_edit_patch
 from cuesta.domain.state import NO_HERD, EditDraft, PlanState
+from cuesta.domain.suspensions import resume_plans
 from cuesta.domain.timelines import Patch, list_live_moves, list_pending_moves
 from cuesta.risk.warnings import Finding, MoveReference, Risk
 from cuesta.storage.collars.ear_tags import resolve_collars
@@ -68,6 +69,8 @@ async def undo_edit(
     query = "SELECT change_id FROM changes WHERE change_id = $1 AND kind <> 'plan'"
     change_id = await ranch.connection.fetchval(query, edit.change_id)
     patch = (await fetch_patches(ranch, [change_id])).get(change_id) or build_edit_patch(before, edit_id)
+    if patch == Patch():
+        patch = build_edit_patch(resume_plans(before), edit_id)
     herd_keys = {edit.herd_key} if edit.is_copy and edit.herd_key else _select_herds(before, patch, edit.kind)
     is_reviewed = expected_version is not None
     if reverting.has_undone_release(patch):
