@@ -33,6 +33,7 @@ from cuesta.protocol.fence import Point
 from cuesta.protocol.records import Arrival, ContainmentReport
 
 _MAX_REPORT_INTERVAL_S = 360.0  # This is the idle interval, its jitter and a margin.
+_MIGRATED_SESSION = -1  # Releases before 0.3.0 stored no session or frame counter of an escape.
 _get_sort_key = attrgetter("reported_at", "frame_counter", "digest")
 
 
@@ -71,7 +72,9 @@ class Escape:
 
         `frame_counters` are those in the log during this escape. A missing one can be a delayed return's.
         """
-        if self.ended_at is None:
+        if self.ended_at is None and self.last.session == _MIGRATED_SESSION:
+            self.is_uncertain = True  # No counter could show that it continues, so each would be divided.
+        elif self.ended_at is None:
             self.first = structs.replace(self.first, may_precede_lost_return=True)
             self.last = structs.replace(self.last, may_precede_lost_return=True)
         elif self.ended_at < lost_since - MAX_WEBHOOK_DELAY_S:
