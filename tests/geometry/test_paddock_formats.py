@@ -220,7 +220,15 @@ def test_only_a_header_that_names_one_hemisphere_gives_a_sign(units, sign):
     assert [5 * sign, 40 * sign] in read_geometries(content, "a.csv")["a"]["coordinates"][0]
 
 
-@pytest.mark.parametrize("header", ["LATITUDE,N/S,LONGITUDE,E/W", "lat,lat_dir,lon,Longitude Ref"])
+@pytest.mark.parametrize(
+    "header",
+    [
+        "LATITUDE,N/S,LONGITUDE,E/W",
+        "lat,Hemisphere,lon,Hemisphere",
+        "y,hem1,x,hem2",
+        "lat,lat_dir,lon,Longitude Ref",
+    ],
+)
 @pytest.mark.parametrize(
     ("row", "position"),
     [("40,N,5,W", [-5, 40]), ("40,south,5,e", [5, -40]), ("-40,S,5 W,O", [-5, -40]), ("40,A113,5,", [5, 40])],

@@ -15,6 +15,7 @@ from cuesta.geometry.errors import InputError, prefix_errors, quote_value
 from cuesta.geometry.files.maps.features import KIND_COLUMN, NAME_COLUMNS, Feature, Reading, parse_kind
 from cuesta.geometry.files.maps.items import Kind
 from cuesta.geometry.files.maps.name_columns import infer_corner_names
+from cuesta.geometry.files.tables.columns import normalize_column_name
 from cuesta.geometry.files.tables.formula_errors import refuse_formula_errors
 from cuesta.geometry.files.tables.rows import Row, TableLayout, read_rows
 from cuesta.geometry.files.tables.sheets import Sheet
@@ -67,7 +68,7 @@ def read_table_features(sheets: Sequence[Sheet], reading: Reading) -> Iterator[F
             yield from map(_read_wkt_row, rows)
         else:
             infer_corner_names(rows, reading)
-            _ignore_false_hemisphere_columns(rows)
+            _select_hemisphere_columns(rows, reading)
             groups = _group_corner_rows(rows)
             for group in groups:
                 yield _read_corner_rows(group, len(groups) == len(rows), reading.default_kind)
@@ -86,13 +87,30 @@ def _read_wkt_row(row: Row) -> Feature:
     return feature
 
 
-def _ignore_false_hemisphere_columns(rows: Sequence[Row]) -> None:
+def _select_hemisphere_columns(rows: Sequence[Row], reading: Reading) -> None:
     """A column without any hemisphere has another meaning: in Spanish, N/S is a serial number."""
     words = {word.lower() for each in (*_POSITIVE_WORDS.values(), *_NEGATIVE_WORDS.values()) for word in each}
-    for field in ("longitude_hemisphere", "latitude_hemisphere"):
-        if not any(row.values.get(field, "").lower() in words for row in rows):
+    for axis in HEMISPHERES_BY_AXIS:
+        field = f"{axis}_hemisphere"
+        index = _find_hemisphere_index(rows[0], axis, reading) if rows else None
+        if index is not None and any(row.cells[index].lower() in words for row in rows):
+            name = rows[0].header[index]
+            reading.columns.record_use([name], {name: field})
+            for row in rows:
+                row.values[field] = row.cells[index]
+        else:
             for row in rows:
                 row.values.pop(field, None)
+
+
+def _find_hemisphere_index(row: Row, axis: str, reading: Reading) -> int | None:
+    """A header that names no axis, such as "Hemisphere", belongs to the column before it."""
+    field = f"{axis}_hemisphere"
+    if field in row.column_indices or field in reading.columns.chosen_names:
+        return row.column_indices.get(field)
+    index = row.column_indices[axis] + 1
+    names = map(normalize_column_name, row.header[index : index + 1])
+    return index if any(name.startswith("hem") for name in names) else None
 
 
 def _group_corner_rows(rows: Sequence[Row]) -> list[list[Row]]:
