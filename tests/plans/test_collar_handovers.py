@@ -52,7 +52,7 @@ async def test_redraw_in_mid_rollout_holds_every_animal(herd, has_corrections):
     assert herd.list_enforced() == ["Redrawn+A", expected, "Redrawn+B"]
     assert len((await fetch_proven_edit(herd, edit)).handovers) == 2
     assert len({collar.flash.active for collar in herd.collars}) == (1 if has_corrections else 2)
-    async with read_ranch(herd.ranch.database, herd.ranch.id, herd.ranch.now) as ranch:
+    async with read_ranch(herd.ranch.database, herd.ranch.id, lambda: herd.ranch.now) as ranch:
         holdings = await fetch_holdings(ranch, herd.ranch.dev_euis)
     for collar in herd.collars:
         [holding] = holdings.group_collars(frozenset([collar.dev_eui]))
@@ -229,7 +229,7 @@ async def test_the_open_fence_is_known_although_the_end_of_a_handover_was_not_re
     herd.move_animals(paddock)
     await herd.send_uplink(collar)
     assert herd.list_enforced()[0] == "Redrawn+B"
-    async with read_ranch(ranch.database, ranch.id, ranch.now) as snapshot:
+    async with read_ranch(ranch.database, ranch.id, lambda: ranch.now) as snapshot:
         holding = (await fetch_holdings(snapshot, [collar.dev_eui])).groups[0].holding
     assert FENCES["B"] in holding.open_fences
 
@@ -245,7 +245,7 @@ async def test_a_receipt_without_its_contact_hides_no_open_fence(herd):
     receipt = decode_report(collar.build_report(CENTERS["A"], 90)).active.receipt
     claim = ReceiptClaim(collar.dev_eui, ReceiptKind.CONFIRMED, receipt.version, receipt.tag, ranch.now, ())
     await record_claims(ranch.database, [claim], FLEET_KEY)
-    async with read_ranch(ranch.database, ranch.id, ranch.now) as snapshot:
+    async with read_ranch(ranch.database, ranch.id, lambda: ranch.now) as snapshot:
         holding = (await fetch_holdings(snapshot, [collar.dev_eui])).groups[0].holding
     assert holding.enforced == (FENCES["C"], FENCES["B"], FENCES["A"])
 

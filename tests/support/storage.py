@@ -106,7 +106,7 @@ class RanchDriver:
             return outcome or await operation(ranch, submission, *arguments, **keywords)
 
     async def read(self, function, *arguments, **keywords):
-        async with read_ranch(self.database, self.id, self.now) as ranch:
+        async with read_ranch(self.database, self.id, lambda: self.now) as ranch:
             return await function(ranch, *arguments, **keywords)
 
     async def check_rollouts(self):

@@ -2,6 +2,7 @@
 
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Annotated
 
 from fastapi import Depends, Request
@@ -31,7 +32,8 @@ class ApiContext:
     def read_ranch(
         self, ranch_id: str, timeout_s: float = TIMEOUT_S, reuses_plans: bool = False
     ) -> AbstractAsyncContextManager[RanchSnapshot]:
-        return read_ranch(self.database, ranch_id, self.clock.get_time(ranch_id), timeout_s, reuses_plans)
+        get_time = partial(self.clock.get_time, ranch_id)
+        return read_ranch(self.database, ranch_id, get_time, timeout_s, reuses_plans)
 
 
 # Dependencies are coroutines because FastAPI would run a plain function in a thread.

@@ -28,7 +28,7 @@ async def list_unsettled_herds(database: Database) -> list[UnsettledHerd]:
     now = await read_database_time(database)
     herds = []
     for [ranch_id] in await database.fetch("SELECT ranch_id FROM ranches ORDER BY ranch_id"):
-        async with read_ranch(database, ranch_id, now) as ranch:
+        async with read_ranch(database, ranch_id, lambda: now) as ranch:
             statuses = await fetch_herds(ranch, None)
         for status in statuses:
             groups = [group for plan in status.cohort_plans for group in plan.collar_counts.items()]

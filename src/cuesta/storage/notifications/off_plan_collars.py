@@ -32,7 +32,7 @@ _SELECT_ANNOUNCED = f"""
 async def announce_off_plan_collars(database: Database, ranch_id: str, now: float) -> None:
     if not (rows := await database.poll(_SELECT_LAGGING_COLLARS, ranch_id, now - LAG_TIMEOUT_S)):
         return
-    async with read_ranch(database, ranch_id, now) as ranch:
+    async with read_ranch(database, ranch_id, lambda: now) as ranch:
         plans = await load_plans(ranch, {row["herd_id"] for row in rows}, with_collars=False)
         holdings = await fetch_holdings(ranch, [row["dev_eui"] for row in rows])
         plans, circumstances = await load_assessment_inputs(ranch, _drop_distant_moves(plans), holdings)

@@ -108,7 +108,7 @@ async def read_undelivered_events(
     cursor = rows[-1]["sequence"] if len(rows) == MAX_EVENTS_PER_MESSAGE else lease.last_sequence
     if any(row["type"] == "herd_ready" for row in rows):
         # A farmer opens the gate on this message, so it is sent only while it is true.
-        async with read_ranch(database, lease.ranch_id, now) as ranch:
+        async with read_ranch(database, lease.ranch_id, lambda: now) as ranch:
             herds = await fetch_herds(ranch, None)
         ready_edit_ids = {herd.due_move.edit_id for herd in herds if herd.readiness == "ready"}
         rows = [row for row in rows if row["type"] != "herd_ready" or row["edit_id"] in ready_edit_ids]

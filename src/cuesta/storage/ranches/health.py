@@ -73,7 +73,7 @@ async def check_health(
     database: Database, ranch_id: str, now: float, estimate_completion: EstimateCompletion
 ) -> RanchHealth:
     """Return the ranch's counts, and append `move_delayed` once for each delayed edit and herd."""
-    async with read_ranch(database, ranch_id, now, reuses_plans=True) as ranch:
+    async with read_ranch(database, ranch_id, lambda: now, reuses_plans=True) as ranch:
         animal_counts = await _count_animals(ranch)
         rollouts = await _list_rollouts(ranch, estimate_completion)
         [(failing_count, suspended_count)] = await ranch.connection.fetch(

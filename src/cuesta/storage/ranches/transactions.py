@@ -1,6 +1,6 @@
 """Transactions on one ranch. Each first records the moves that have become due, so those stay due."""
 
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
@@ -30,16 +30,21 @@ class LockedRanch(RanchSnapshot):
 
 @asynccontextmanager
 async def read_ranch(
-    database: Database, ranch_id: str, now: float, timeout_s: float = TIMEOUT_S, reuses_plans: bool = False
+    database: Database,
+    ranch_id: str,
+    get_time: Callable[[], float],
+    timeout_s: float = TIMEOUT_S,
+    reuses_plans: bool = False,
 ) -> AsyncIterator[RanchSnapshot]:
-    query = "SELECT greatest(plan_time, $2), next_due_at <= $2 FROM ranches WHERE ranch_id = $1"
+    """`get_time` is called once the snapshot exists, so that no report in it is later than that time."""
+    query = "SELECT plan_time, coalesce(next_due_at, 'Infinity') FROM ranches WHERE ranch_id = $1"
     while True:
         async with database.read(timeout_s, reuses_plans) as connection:
-            if (row := await connection.fetchrow(query, ranch_id, now)) is None:
+            if (row := await connection.fetchrow(query, ranch_id)) is None:
                 raise RanchNotFoundError(ranch_id)
-            plan_time, has_due_moves = row
-            if not has_due_moves:
-                yield RanchSnapshot(connection, ranch_id, now, plan_time)
+            plan_time, next_due_at = row
+            if (now := get_time()) < next_due_at:
+                yield RanchSnapshot(connection, ranch_id, now, max(plan_time, now))
                 return
         async with write_ranch(database, ranch_id, now, BULK_TIMEOUT_S, "urgent"):
             pass
