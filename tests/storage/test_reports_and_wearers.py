@@ -177,18 +177,34 @@ async def change_ear_tag(ranch, **options):
     await ranch.run(update_collar, COW_1, CONSENT, animal_id="41", **options)
 
 
-async def test_a_collar_with_another_ear_tag_raises_no_escape_for_being_carried(ranch):
+@pytest.mark.parametrize(("herd_id", "expected"), [("spares", []), ("cows", [True])])
+async def test_a_carried_collar_raises_an_escape_only_if_its_ear_tag_can_be_a_correction(
+    ranch, herd_id, expected
+):
     collar = await start_tagged_collar(ranch)
     await ranch.save([COW_1], create_paddock(5))
-    await change_ear_tag(ranch)
+    await change_ear_tag(ranch, herd_id=herd_id)
     await collar.send_reports("escaped", position=CENTER)
-    assert await list_escapes(collar) == []
+    assert [escape.is_uncertain for escape in await list_escapes(collar)] == expected
+
+
+@pytest.mark.parametrize("herd_id", ["cows", "spares"])
+async def test_a_delayed_escape_from_the_due_fence_continues_through_a_change_of_ear_tag(ranch, herd_id):
+    collar = await start_tagged_collar(ranch)
+    uplink = collar.build_uplink("escaped")
+    await change_ear_tag(ranch, herd_id=herd_id)
+    await collar.deliver_uplink(uplink)
+    assert await collar.get_escape_state() == ("escaped", 1)
+    await collar.send_reports("escaped")
+    [escape] = await list_escapes(collar)
+    assert (await collar.get_escape_state(), escape.is_uncertain) == (("escaped", 1), True)
 
 
 async def test_an_escape_from_before_a_change_of_ear_tag_goes_to_the_former_animal(ranch):
     collar = await start_tagged_collar(ranch)
     uplink = collar.build_uplink("escaped")
-    await change_ear_tag(ranch)
+    await ranch.save([COW_1], create_paddock(5))
+    await change_ear_tag(ranch, herd_id="spares")
     await collar.deliver_uplink(uplink)
     [escape] = await list_escapes(collar)
     assert (escape.started_at, escape.ended_at) == (uplink.received_at, ranch.now)

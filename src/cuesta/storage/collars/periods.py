@@ -4,7 +4,7 @@ from collections.abc import Collection
 
 from cuesta.domain.ear_tags import normalize_ear_tag
 from cuesta.storage.collars.contacts import forget_animals
-from cuesta.storage.collars.wearers import IS_REUSE
+from cuesta.storage.collars.wearers import IS_REUSE, MAY_BE_CORRECTION
 from cuesta.storage.ranches.transactions import LockedRanch
 
 # OFFSET 0 keeps each lookup an index scan: the statistics know nothing of a ranch that is being imported.
@@ -43,13 +43,11 @@ _START_PERIODS = f"""
     ) AS is_reused
 """
 
-# Another ear tag in the same herd can be a correction, after which the same animal is still out.
-_KEEP_ESCAPES = """
-    UPDATE incidents i SET is_uncertain = true, escape = jsonb_set(escape::jsonb, '{is_uncertain}', 'true')
+_KEEP_ESCAPES = f"""
+    UPDATE incidents i SET is_uncertain = true, escape = jsonb_set(escape::jsonb, '{{is_uncertain}}', 'true')
     FROM periods p JOIN periods former ON (former.dev_eui, former.index) = (p.dev_eui, p.index - 1)
     WHERE i.dev_eui = ANY ($1) AND i.ended_at = 'Infinity' AND kind = 'escaped'
-        AND p.dev_eui = i.dev_eui AND p.ended_at = 'Infinity'
-        AND former.end_reason = 'retagged' AND former.herd_key = p.herd_key
+        AND p.dev_eui = i.dev_eui AND p.ended_at = 'Infinity' AND {MAY_BE_CORRECTION}
     RETURNING i.dev_eui
 """
 

@@ -18,6 +18,8 @@ IS_REUSE = """(
     former.end_reason IN ('retired', 'replaced', 'transferred')
     OR (former.animal_id NOTNULL AND former.animal_id IS DISTINCT FROM p.animal_id)
 )"""
+# Another ear tag in the same herd can also be a correction, after which the animal is the same.
+MAY_BE_CORRECTION = "(former.end_reason = 'retagged' AND former.herd_key = p.herd_key)"
 
 # A reuse erases the contact's containment, so a stored one is that of the present animal.
 _SELECT_WEARERS = f"""
@@ -31,7 +33,7 @@ _SELECT_WEARERS = f"""
     ) AS may_have_entered
     FROM collars c LEFT JOIN LATERAL (
         SELECT p.started_at, p.first_version, former.ranch_id AS former_ranch_id, former.ended_at,
-            p.cohort_id = former.cohort_id AS has_former_plan
+            former.end_reason = 'retagged' AS is_retagged, {MAY_BE_CORRECTION} AS may_be_correction
         FROM periods p JOIN periods former ON (former.dev_eui, former.index) = (p.dev_eui, p.index - 1)
         WHERE p.dev_eui = c.dev_eui AND {IS_REUSE}
         ORDER BY p.index DESC LIMIT 1
@@ -93,16 +95,17 @@ def _select_own_report(
     if not report.is_escaped:
         return report
     sent_at = _estimate_time(report, reports)
+    uncertain_report = structs.replace(report, may_be_carried=True)
     if row["retired_at"] and sent_at > row["retired_at"]:
         # A timestamp that is over an hour old is not the report's time, but can be from a backlog too.
         is_carried = report.has_slow_clock or min(report.reported_at, report.timestamp) > row["retired_at"]
-        return None if is_carried else structs.replace(report, may_be_carried=True)
+        return None if is_carried else uncertain_report
     if row["started_at"] is None:
         return report
-    if row["first_version"] <= report.version:
-        return None if row["has_former_plan"] and sent_at < row["started_at"] else report
+    if row["first_version"] <= report.version:  # A change of ear tag can keep the former animal's version.
+        return uncertain_report if row["is_retagged"] and sent_at < row["started_at"] else report
     if sent_at < row["started_at"]:
-        return None
+        return uncertain_report if row["may_be_correction"] else None
     inside_reports = (each for each in reports if each.is_inside and each.version == report.version)
     if row["entered_version"] == report.version or any(
         _estimate_time(each, reports) >= row["started_at"] for each in inside_reports
@@ -110,9 +113,9 @@ def _select_own_report(
         return report
     # The collar was carried out of its former fence only if it is now inside the animal's due one.
     is_in_due_fence = report.position and due_fence.rings and due_fence.contains(report.position)
-    if is_in_due_fence and not row["may_have_entered"]:
+    if is_in_due_fence and not (row["may_have_entered"] or row["may_be_correction"]):
         return None
-    return structs.replace(report, may_be_carried=True)
+    return uncertain_report
 
 
 async def _record_former_escape(
