@@ -19,7 +19,7 @@ RELEASE = Assignment(1, NO_FENCE, urgent=True)
 
 
 def test_a_release_waits_for_answers_that_are_too_recent_for_the_statistics():
-    """P7, without a gateway log: another tenant's sensors have just got the longest MAC commands."""
+    """P7: another tenant's sensors have just got the longest MAC commands."""
     driver = Driver(RELEASE)
     sensor, answer_count = driver.add_collar(), 0 if IS_CONTROL else 13
     for _ in range(answer_count):

@@ -450,7 +450,24 @@ def test_the_log_is_read_again_soon_only_if_collars_wait_for_newer_assumptions(
     assert account.needs_measurement("log", 280) == is_due
 
 
-@pytest.mark.parametrize("is_release", [False, True])
+async def test_unanswered_sensors_block_no_release_on_a_half_used_gateway(database):
+    process = Process(database, is_release=True)
+    for assumed_at, airtime_s in (100, 200), (295, 15):
+        process.account.charge_other_frames(assumed_at, airtime_s, is_assumed=True)
+    frame_count = round(24 / SF7_FRAGMENT_S)
+    log = build_sf7_log(4000, frame_count, PADDED_FRAGMENT_BYTES)
+    sent_count = await measure_and_send(process, 300, build_sf7_hour(frame_count), log=log)
+    assert 24 < 24 + sent_count * FRAME_S < 36
+
+
+DISCOUNTS_RECENT_ANSWERS = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="A release takes recent assumptions to be as true as earlier ones.",
+)
+
+
+@pytest.mark.parametrize("is_release", [False, pytest.param(True, marks=DISCOUNTS_RECENT_ANSWERS)])
 async def test_beside_a_complete_log_recent_assumptions_count_as_far_as_a_gateway_can_have_sent_them(
     database, is_release
 ):

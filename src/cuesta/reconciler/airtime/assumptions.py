@@ -1,7 +1,7 @@
 """The airtime that a gateway may have used, and what the network server's records of it leave of that.
 
-Only an emergency release disregards an assumption, and only one that those records cannot decide.
-`cuesta network-server check` fails for every such network (journal/assumed-airtime.md).
+Only an emergency release disregards an assumption, and only one that those records cannot decide
+(journal/assumed-airtime.md).
 """
 
 from collections.abc import Callable
@@ -22,7 +22,7 @@ from cuesta.reconciler.airtime.charges import Charges
 STATISTICS_DELAY_S = 60.0  # A gateway reports its statistics every 30 s.
 # After a restore, this fraction of the limit is reserved for two nodes that still hold a lost lease.
 _LOST_LEASE_FRACTION = 0.3
-# For a release without a log, the assumptions that are too recent for statistics take at most this fraction.
+# For a release, the assumptions that are too recent for any record take at most this fraction.
 _MAX_RECENT_FRACTION = 0.5
 
 RecordKind = Literal["statistics", "log"]
@@ -68,10 +68,9 @@ class Assumptions:
             return total_s
         spent = self._list_spent_charges(now)
         assumed = self._list_assumed_charges(now)
-        # Nothing shows that a statistics message is lost, so a complete log is the only record that counts.
+        # Nothing shows that a statistics message is lost, so a fence relies only on a complete log.
         log = self.measurements.get("log", Measurement())
-        measurements = [log] if log.is_complete else list(self.measurements.values())
-        is_release &= not log.is_complete
+        measurements = [log] if log.is_complete and not is_release else list(self.measurements.values())
         bound_s = min(self._bound_airtime_s(each, spent, assumed, now, is_release) for each in measurements)
         if is_release and not any(each.is_complete for each in measurements):
             bound_s = 0.0
