@@ -140,3 +140,16 @@ async def test_a_recipient_that_has_failed_yields_its_turn_for_a_limited_time(
             wait_s,
         )
     assert [lease.url for lease in await outbox.lease_recipients(database, 1)] == [expected_url]
+
+
+async def test_a_recipient_with_one_failure_precedes_one_that_keeps_failing(database, ranch):
+    for name in ("hanging", "working"):
+        await put_destination(ranch, name, f"{name}-url")
+    await append_event(ranch)
+    async with database.write() as connection:
+        await connection.executemany(
+            """UPDATE recipients SET failure_count = $2, next_attempt_at = now() - make_interval(secs => $3)
+            WHERE destination_id = $1""",
+            [("hanging", 3, 75), ("working", 1, 0)],
+        )
+    assert [lease.url for lease in await outbox.lease_recipients(database, 1)] == ["working-url"]

@@ -30,7 +30,7 @@ _CURSOR = f"""CASE WHEN announced_sequence > delivered_sequence AND {IS_WITHHELD
 _IS_DUE = f"""(next_attempt_at <= now() OR next_attempt_at > now() + interval '{LEASE}' + CASE
     WHEN failure_count = 0 THEN interval '{LEASE}' ELSE interval '{MAX_RETRY_DELAY}' END)"""
 # A recipient that has failed yields to the others, but for a limited time, since it may work again.
-_FAILURE_PENALTY = f"sign(failure_count) * interval '{MAX_RETRY_DELAY}'"
+_FAILURE_PENALTY = f"least(failure_count * interval '1 minute', interval '{MAX_RETRY_DELAY}')"
 _IS_LEASED_RECIPIENT = "(ranch_id, destination_id, recipient_key) = ($1, $2, $3)"
 
 
