@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from datetime import UTC, datetime
 
 import pytest
 import pytest_asyncio
@@ -65,11 +66,11 @@ async def test_a_returning_owner_knows_the_uplinks_that_its_standby_handled(harn
     async with cut_links(harness.cluster, owner, *links):
         await harness.wait_for_metric(standby, ("cuesta_peer_up", owner.endpoint.address), 0)
         await collar.confirm_new_edit(webhook_url)
-        previous_contact_at = (await collar.get_status()).last_contact_at
+        sent_at = datetime.now(UTC)  # The contact of the previous uplink can still be unwritten.
         assert await collar.send_uplink(webhook_url) == 204
 
         async def has_new_contact():
-            return (await collar.get_status()).last_contact_at > previous_contact_at
+            return (await collar.get_status()).last_contact_at >= sent_at
 
         await wait_until("the standby has written the contact", has_new_contact)
     await harness.wait_until_healthy()
