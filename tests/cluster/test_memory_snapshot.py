@@ -45,6 +45,22 @@ async def test_standbys_reconnect_to_a_primary_that_was_not_rolled_back(store, m
         assert await store.database.find_primary() == index
 
 
+async def test_a_former_primary_ends_its_refusal_once_another_node_is_promoted(store):
+    _, standby, _ = (store.database.nodes[index] for index in await find_roles(store.database))
+    data_directory = standby.directory / "data"
+    marker_path = data_directory / replication_guard.ROLLBACK_FILE
+    data_directory.with_name(replication_guard.RULES_FILE).write_text("host replication all all reject\n")
+    await query_value(standby.superuser_url, "SELECT pg_reload_conf()")
+    marker_path.touch()
+
+    async def is_marker_removed():
+        return not marker_path.exists()
+
+    async with asyncio.timeout(3 * OBSERVATION_TIME_S):
+        await wait_until("the marker is removed", is_marker_removed)
+    assert await query_condition(standby.superuser_url, f"SELECT NOT ({replication_guard.IS_REFUSING})")
+
+
 async def resume_snapshot(node, image_directory):
     """As after a resumed snapshot, no start check runs, and Patroni finds a running primary with old data."""
     options = "-c hba_file=$directory/data/pg_hba.conf -c ident_file=/dev/null"

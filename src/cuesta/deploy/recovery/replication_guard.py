@@ -39,6 +39,7 @@ async def guard_replication_forever(client: Client, config: DatabaseStartConfig)
     while True:
         await asyncio.sleep(CHECK_INTERVAL_S)
         if not (status := await _fetch_primary_status(client, config)):
+            await _end_refusal_after_failover(client, config)
             continue
         rules = await _build_rules(client, config, status)
         try:
@@ -57,6 +58,24 @@ async def guard_replication_forever(client: Client, config: DatabaseStartConfig)
         is_loaded = is_loaded or await query_condition(
             config.local_node.superuser_url, "SELECT pg_reload_conf()"
         )
+
+
+async def _end_refusal_after_failover(client: Client, config: DatabaseStartConfig) -> None:
+    """The rules that outlast a demotion can also refuse Patroni's own connection, and so prevent a rewind."""
+    marker_path = Path(config.data_directory, ROLLBACK_FILE)
+    try:
+        if await asyncio.to_thread(marker_path.exists) and await _has_other_primary(client, config):
+            await asyncio.to_thread(marker_path.parent.with_name(RULES_FILE).write_text, "")
+            if await query_condition(config.local_node.superuser_url, "SELECT pg_reload_conf()"):
+                await asyncio.to_thread(marker_path.unlink, missing_ok=True)
+    except OSError as error:
+        logger.error("replication_guard_failed", node=config.name, reason=str(error))
+
+
+async def _has_other_primary(client: Client, config: DatabaseStartConfig) -> bool:
+    return any(
+        await asyncio.gather(*(peer.fetch_status(client, "primary") for peer in config.peers.values()))
+    )
 
 
 async def _fetch_primary_status(client: Client, config: DatabaseStartConfig) -> dict[str, Any]:
@@ -148,8 +167,8 @@ async def _hand_over(client: Client, config: DatabaseStartConfig, successor: str
 
 async def _request_copy(client: Client, config: DatabaseStartConfig) -> bool:
     """Return whether another node is the primary, and Patroni has begun to copy its data."""
-    for peer in config.peers.values():
-        if await peer.fetch_status(client, "primary"):
-            url = f"https://{config.local_node.api_address}/reinitialize"
-            return await fetch_body(client, url, {"force": True}) is not None
-    return False
+    url = f"https://{config.local_node.api_address}/reinitialize"
+    return (
+        await _has_other_primary(client, config)
+        and await fetch_body(client, url, {"force": True}) is not None
+    )
