@@ -6,7 +6,13 @@ from pathlib import Path
 
 import pytest
 
-RELEASE_COMMITS = {"0.1.0": "d8b026c", "0.2.0": "99cc076", "0.3.0": "8cf9567", "0.4.0": "09eadc7"}
+RELEASE_COMMITS = {
+    "0.1.0": "d8b026c",
+    "0.2.0": "99cc076",
+    "0.3.0": "8cf9567",
+    "0.4.0": "09eadc7",
+    "0.4.1": "3081aa5",
+}
 REPOSITORY_DIRECTORY = Path(__file__).parents[3]
 
 
