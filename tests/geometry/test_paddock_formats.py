@@ -2,6 +2,7 @@
 
 import random
 import zipfile
+from itertools import permutations
 
 import pytest
 import shapely
@@ -245,6 +246,44 @@ def test_a_hemisphere_column_gives_the_sign(header, row, position):
 def test_a_missing_or_contradictory_hemisphere_is_refused(row):
     with pytest.raises(InputError, match="hemisphere"):
         read_map(f"lat,N/S,lon,E/W\n{row}".encode(), MapOptions("a.csv"))
+
+
+@pytest.mark.parametrize(
+    ("cells", "position"),
+    [
+        ({"lat": "40", "lon": "5", "Hemisphere": "S"}, [5, -40]),
+        ({"lat": "-40", "lon": "5", "Hemisphere": "S"}, [5, -40]),
+        ({"lat": "40", "lon": "-5", "Hemisphere": "N"}, [-5, 40]),
+        ({"lat": "40", "lon": "5", "Hemisferio": "O"}, [-5, 40]),
+        ({"lat": "40", "lon": "5", "Hemisphere": "Southern hemisphere"}, [5, -40]),
+        ({"lat": "40", "lon": "5", "Hemisphere": "SW"}, [-5, -40]),
+        ({"lat": "40", "lon": "5", "Hemisferio": "noroeste"}, [-5, 40]),
+        ({"lat": "40", "lon": "5", "E/W": "W", "Hemisphere": "S"}, [-5, -40]),
+        ({"lat": "40", "lon": "5", "N/S": "south", "Hemisphere": "S"}, [5, -40]),
+        ({"lat": "40", "lon": "5", "N/S": "A113", "Hemisphere": "S"}, [5, -40]),
+        ({"lat": "40", "lon": "5", "Hembra": "S", "EW": "no"}, [5, 40]),
+    ],
+)
+def test_the_values_of_a_hemisphere_column_select_its_axis_in_any_column_order(cells, position):
+    for header in permutations(cells):
+        content = f"{','.join(header)}\n{','.join(cells[name] for name in header)}".encode()
+        [item] = read_map(content, MapOptions("a.csv", default_kind="hazard")).items
+        assert list(item.geometry["coordinates"]) == position, header
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "lat,lon,Hemisphere\n-40,5,N",
+        "lat,lon,Hemisphere\n40,5,S\n41,5,W",
+        "lat,lon,hem1,hem2\n40,5,N,S",
+        "lat,lon,N/S,Hemisphere\n40,5,N,S",
+        "lat,Hemisphere,lon,Hemisphere\n40,W,5,N",
+    ],
+)
+def test_contradictory_hemisphere_columns_are_refused(content):
+    with pytest.raises(InputError, match="hemisphere"):
+        read_map(content.encode(), MapOptions("a.csv"))
 
 
 @pytest.mark.parametrize(

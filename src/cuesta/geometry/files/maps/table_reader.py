@@ -3,7 +3,7 @@
 import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from itertools import product
+from itertools import permutations, product
 from unicodedata import normalize
 
 import shapely
@@ -46,9 +46,13 @@ LAYOUT = TableLayout(
 HEMISPHERES_BY_AXIS = {"longitude": ("E", "W"), "latitude": ("N", "S")}
 # A lower-case "o" is a typed degree sign, so single letters count only as capitals.
 _NEGATIVE_WORDS = {"longitude": {"W", "w", "O", "west", "oeste"}, "latitude": {"S", "south", "sur"}}
-_POSITIVE_WORDS = {"longitude": {"E", "east", "este"}, "latitude": {"N", "north", "norte"}}
 # With any other word or symbol, as in "(E/W)" or "(S<0)", a header does not give one sign to all values.
 _UNIT_WORDS = {"deg", "degrees", "grados", "decimal", "decimales", "dd", "wgs84"}
+_HEMISPHERE_HEADER = re.compile("hem(?!bra)")  # A Spanish column "hembra" has S for yes and N for no.
+_HEMISPHERES = re.compile(
+    "(?:(?P<N>n|north|northern|norte|nor)|(?P<S>s|south|southern|sur|sud))?"
+    "(?:(?P<E>e|east|eastern|este|oriental)|(?P<W>w|o|west|western|oeste|occidental))?"
+)
 
 # An angle is below 1,000, so a comma in it can only be a decimal separator. O is west in Spanish.
 _ANGLE_SPELLINGS = str.maketrans(",\N{MINUS SIGN}O", ".-W")
@@ -88,29 +92,56 @@ def _read_wkt_row(row: Row) -> Feature:
 
 
 def _select_hemisphere_columns(rows: Sequence[Row], reading: Reading) -> None:
-    """A column without any hemisphere has another meaning: in Spanish, N/S is a serial number."""
-    words = {word.lower() for each in (*_POSITIVE_WORDS.values(), *_NEGATIVE_WORDS.values()) for word in each}
-    for axis in HEMISPHERES_BY_AXIS:
+    if not rows:
+        return
+    first = rows[0]
+    indices_by_axis = {axis: _find_hemisphere_indices(rows, axis, reading) for axis in HEMISPHERES_BY_AXIS}
+    # In `lat,hem,lon,hem`, the values `40,W,5,N` suggest that the angles are swapped too.
+    is_swapped = all(
+        indices_by_axis[axis] == [first.column_indices[other_axis] + 1]
+        for axis, other_axis in permutations(HEMISPHERES_BY_AXIS)
+    )
+    if is_swapped and not any(f"{axis}_hemisphere" in first.column_indices for axis in HEMISPHERES_BY_AXIS):
+        message = f"{first.location}: each angle is followed by a hemisphere of the other axis"
+        raise InputError("malformed_geometry", message)
+    for axis, indices in indices_by_axis.items():
         field = f"{axis}_hemisphere"
-        index = _find_hemisphere_index(rows[0], axis, reading) if rows else None
-        if index is not None and any(row.cells[index].lower() in words for row in rows):
-            name = rows[0].header[index]
-            reading.columns.record_use([name], {name: field})
-            for row in rows:
-                row.values[field] = row.cells[index]
-        else:
-            for row in rows:
-                row.values.pop(field, None)
+        names = [first.header[index] for index in indices]
+        reading.columns.record_use(names, dict.fromkeys(names, field))
+        for row in rows:
+            row.values.pop(field, None)
+            if indices:
+                cells = [row.cells[index] for index in indices]
+                # An unknown word, or two different hemispheres, fit no angle.
+                values = {_parse_hemispheres(cell).get(axis, cell) for cell in cells if cell}
+                row.values[field] = "/".join(sorted(values))
 
 
-def _find_hemisphere_index(row: Row, axis: str, reading: Reading) -> int | None:
-    """A header that names no axis, such as "Hemisphere", belongs to the column before it."""
-    field = f"{axis}_hemisphere"
-    if field in row.column_indices or field in reading.columns.chosen_names:
-        return row.column_indices.get(field)
-    index = row.column_indices[axis] + 1
-    names = map(normalize_column_name, row.header[index : index + 1])
-    return index if any(name.startswith("hem") for name in names) else None
+def _find_hemisphere_indices(rows: Sequence[Row], axis: str, reading: Reading) -> list[int]:
+    """Return the columns with a hemisphere of `axis`. The values give the axis, unless the header does."""
+    field, first = f"{axis}_hemisphere", rows[0]
+    named_index = first.column_indices.get(field)
+    indices = []
+    # A column without any hemisphere has another meaning: in Spanish, N/S is a serial number.
+    if named_index is not None and any(_parse_hemispheres(row.cells[named_index]) for row in rows):
+        indices.append(named_index)
+    if field in reading.columns.chosen_names:
+        return indices
+    return indices + [
+        index
+        for index, name in enumerate(first.header)
+        if _HEMISPHERE_HEADER.match(normalize_column_name(name))
+        and index not in first.column_indices.values()
+        and any(axis in _parse_hemispheres(row.cells[index]) for row in rows)
+    ]
+
+
+def _parse_hemispheres(cell: str) -> dict[str, str]:
+    """Return the hemisphere letter of each axis that a value such as "S", "Western" or "SW" names."""
+    match = _HEMISPHERES.fullmatch(re.sub(r"[\W_]|hemis\w*", "", cell.lower()))
+    if not match or cell in ("no", "No"):  # In capitals, NO is the Spanish north-west.
+        return {}
+    return {axis: each for axis, letters in HEMISPHERES_BY_AXIS.items() for each in letters if match[each]}
 
 
 def _group_corner_rows(rows: Sequence[Row]) -> list[list[Row]]:
@@ -169,10 +200,10 @@ def _parse_coordinate(row: Row, axis: str) -> float:
     highest, lowest = (
         _parse_angle(text, axis, sign) for sign in "+-"
     )  # They are equal if `text` has a sign.
-    word = hemisphere.lower() if hemisphere[1:] else hemisphere.upper()
-    if word in _NEGATIVE_WORDS[axis] and lowest <= 0:
+    positive, negative = HEMISPHERES_BY_AXIS[axis]
+    if hemisphere == negative and lowest <= 0:
         return lowest
-    if (word in _POSITIVE_WORDS[axis] and highest >= 0) or (not word and lowest == highest):
+    if (hemisphere == positive and highest >= 0) or (not hemisphere and lowest == highest):
         return highest
     message = f"the hemisphere {quote_value(hemisphere)} does not fit {axis} {quote_value(text)}"
     raise InputError("malformed_geometry", message)
