@@ -602,6 +602,7 @@ async def test_the_fence_is_unknown_from_a_backup_until_a_confirmation_after_its
         [incident] = [each for each in await collar.list_incidents() if each.kind == "unknown_fence"]
         assert started_at < incident.started_at < restored_at < incident.ended_at == expected_end
         await collar.confirm_fence()
+        await collar.send_reports(after_s=0)  # The acknowledgement's report shows that no fence is open.
 
 
 async def test_an_escape_counts_if_a_reset_repeats_the_latest_frame_counter(collar):
