@@ -8,7 +8,7 @@ from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.storage.maintenance.retention import prune_history
 from tests.plans.test_history import fetch_statement, list_fences
 from tests.support.api import HERD_ID
-from tests.support.live_herd import create_live_herd
+from tests.support.live_herd import FENCES, create_live_herd
 from tests.support.plans import DAY_S
 
 
@@ -60,3 +60,44 @@ async def test_a_receipt_without_a_handover_closes_the_open_fences_only_for_anot
     assert len(herd.collars[0].flash.open_fences) == expected.count("+")
     paddocks = await list_paddocks(herd, datetime.fromtimestamp(herd.ranch.now, UTC))
     assert paddocks[0] == set(expected.split("+"))
+
+
+@pytest.mark.parametrize(("paddock", "handover"), [("B", None), ("C", False)])
+async def test_a_fence_is_unknown_after_a_restore_until_no_earlier_one_is_open(herd, paddock, handover):
+    """The straggler's fences stay open in a further handover, and through a repetition of its active one."""
+    farmer, ranch = herd.farmer, herd.ranch
+    async with ranch.database.write() as connection:
+        query = "INSERT INTO restores SELECT $1, max(version) FROM versions WHERE ranch_id = $2"
+        await connection.execute(query, farmer.get_time(2.5).timestamp(), ranch.id)
+    try:
+        await farmer.move(paddock, handover=handover)
+        await herd.deliver()
+        assert "A" in herd.list_enforced()[0]
+        farmer.set_day(4)
+        herd.move_animals(paddock)
+        await herd.deliver()
+        farmer.set_day(5)
+        for day, expected_count in ((3.5, 1), (4.5, 0)):
+            statement = await fetch_statement(farmer, animal_id="NZ-0", at=farmer.get_time(day))
+            assert [each["kind"] for each in statement["incidents"]].count("unknown_fence") == expected_count
+    finally:
+        await ranch.database.fetch("DELETE FROM restores")
+
+
+async def test_a_proof_has_a_withdrawn_move_that_a_clock_which_is_ahead_can_have_activated(herd):
+    farmer, collar = herd.farmer, herd.collars[1]
+    edit = await farmer.move("West", day=3.9)
+    await farmer.cancel(edit)
+    await farmer.move("Far", day=3.8)
+    collar.clock_offset_s = DAY_S
+    farmer.set_day(3.02)
+    await herd.deliver([collar])
+    assert FENCES["Far"] in collar.flash.library
+    for day, paddock in ((3.1, "A"), (3.2, "C")):
+        farmer.set_day(day)
+        await farmer.move(paddock, [collar.dev_eui], handover=False, scheduled_moves="keep")
+        await herd.deliver([collar])
+    farmer.set_day(4)
+    for query in ({"edit_id": edit["id"]}, {"animal_id": "NZ-1", "at": farmer.get_time(3.01)}):
+        statement = await fetch_statement(farmer, **query)
+        assert ("NZ-1", "West", 3) in list_fences(farmer, statement, "possible_from")

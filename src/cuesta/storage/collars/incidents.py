@@ -26,6 +26,19 @@ _IS_UNPROVEN_SILENCE = f"""(kind = 'silent' AND (
     FROM gaps g WHERE g.started_at < periods.ended_at AND g.ended_at > periods.started_at
 ) IS TRUE)"""
 
+# This selects the time by which the collar `c` enforced no fence that a restore has lost. A handover keeps
+# such a fence open, and continues through a version without a handover that repeats the lost active fence.
+# A collar without capabilities runs protocol 1, which has no handovers and reports no closed fences.
+_SELECT_KNOWN_AT = """
+    SELECT greatest(coalesce(min(received_at), 'Infinity'), coalesce(least(
+        (SELECT min(reported_at) FROM settled_versions WHERE dev_eui = c.dev_eui AND version > version_floor),
+        min(received_at) FILTER (WHERE NOT has_handover AND NOT EXISTS (
+            SELECT FROM contacts WHERE dev_eui = c.dev_eui AND capabilities NOTNULL
+        ))
+    ), 'Infinity')) AS known_at
+    FROM receipts WHERE dev_eui = c.dev_eui AND version > version_floor AND kind = 'confirmed'
+"""
+
 _UPDATE_UNFENCED_PERIODS = f"""
     WITH changed AS (
         UPDATE contacts SET unfenced_since = CASE WHEN {_IS_UNFENCED} THEN seen_at END
@@ -140,11 +153,7 @@ async def fetch_incidents(
             FROM gaps, unnest($1::text[]) AS dev_eui WHERE ended_at >= $2
             UNION ALL
             SELECT dev_eui, 'unknown_fence', min(lost_since), known_at, {_NO_DETAILS}
-            FROM collars c, restores, LATERAL coalesce((
-                SELECT received_at FROM receipts
-                WHERE dev_eui = c.dev_eui AND version > version_floor AND kind = 'confirmed'
-                ORDER BY version LIMIT 1
-            ), 'Infinity') AS known_at
+            FROM collars c, restores, LATERAL ({_SELECT_KNOWN_AT}) AS known
             WHERE known_at > greatest(lost_since, $2) GROUP BY dev_eui, known_at
         ) AS periods WHERE dev_eui = ANY ($1) AND started_at <= $3 AND NOT {_IS_UNPROVEN_SILENCE}
         ORDER BY started_at, dev_eui, kind LIMIT $5

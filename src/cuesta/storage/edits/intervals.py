@@ -18,6 +18,7 @@ from cuesta.domain.history import (
     list_intervals,
     list_release_intervals,
 )
+from cuesta.domain.status import EARLY_ACTIVATION_S
 from cuesta.protocol.fence import MAX_VERSION
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.connection.threads import compute_in_transaction
@@ -66,6 +67,12 @@ _SELECT_REPORT_TIMES = """
         SELECT version, 'settled', reported_at, false FROM settled_versions
         WHERE dev_eui = c.dev_eui AND version >= first_version AND reported_at <= ended_at
     ) r LIMIT $4
+"""
+
+# This selects the highest version of $2 whose first confirmation, in $3, shows a clock that is ahead.
+_SELECT_LAST_EARLY_VERSION = f"""
+    SELECT coalesce(max(version), 0) FROM unnest($2::integer[], $3::float8[]) AS c (version, confirmed_at)
+    JOIN versions USING (version) WHERE ranch_id = $1 AND activate_at > confirmed_at + {EARLY_ACTIVATION_S}
 """
 
 
@@ -182,6 +189,18 @@ async def _add_report_times(ranch: RanchSnapshot, histories: Mapping[str, Collar
                 (history.stored_times if kind == "stored" else history.settled_times)[version] = time
 
 
+async def _fetch_last_early_version(ranch: RanchSnapshot, histories: Collection[CollarHistory]) -> int:
+    first_times: dict[int, float] = {}
+    async for batch in iterate_batches(list(histories)):
+        for history in batch:
+            for version, time in history.confirmed_times.items():
+                first_times[version] = min(time, first_times.get(version, math.inf))
+    last_version: int = await ranch.connection.fetchval(
+        _SELECT_LAST_EARLY_VERSION, ranch.ranch_id, list(first_times), list(first_times.values())
+    )
+    return last_version
+
+
 async def _add_activation_times(
     ranch: RanchSnapshot, histories: Mapping[str, CollarHistory], periods: Collection[Period], start: float
 ) -> None:
@@ -192,6 +211,7 @@ async def _add_activation_times(
         start,
         min(ranch.plan_time, max(each.loaded_until for each in histories.values())),
         min(each.first_version for each in histories.values()),
+        await _fetch_last_early_version(ranch, histories.values()),
     )
     memberships = {dev_eui: lookup.list_retired_memberships(dev_eui) for dev_eui in histories}
     for period in periods:
@@ -236,11 +256,13 @@ async def load_intervals(
     start: float = 0,
     end: float = 0,
     first_version: float = math.inf,
+    last_early_version: int = 0,
 ) -> IntervalLookup:
     """Return the lookup for `periods` and the retirements that follow them.
 
     Of the withdrawn versions, it knows `required_versions`, those that applied immediately, those timed
-    between `start` and `end`, and those from `first_version` that are timed before `start`.
+    between `start` and `end`, and those from `first_version` that are timed before `start`. It also knows
+    all from `first_version` to `last_early_version`, because a clock that is ahead can have activated them.
     """
     query = "SELECT dev_eui, build_retired_cohort_id(dev_eui) FROM unnest($1::text[]) AS dev_eui"
     rows = await ranch.connection.fetch(query, {each.dev_eui for each in periods if each.is_retired})
@@ -252,6 +274,7 @@ async def load_intervals(
         WHERE cohort_id = ANY ($1) AND ranch_id || '' = $6 AND (
             withdrawn_at = 'Infinity' OR version = ANY ($2) OR activate_at::float8 IS NULL
             OR (activate_at::float8 <= $4 AND (activate_at::float8 >= $3 OR version >= $5::float8))
+            OR (version >= $5::float8 AND version <= $7)
         )
         """,
         {each.cohort_id for period in periods for each in period.memberships}.union(
@@ -262,6 +285,7 @@ async def load_intervals(
         end,
         first_version,
         ranch.ranch_id,
+        last_early_version,
     )
     versions = defaultdict(list)
     async for batch in iterate_batches(rows):

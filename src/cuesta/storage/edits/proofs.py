@@ -36,12 +36,17 @@ _SELECT_RECEIPTS = """
     ) FROM unnest($2::text[], $3::integer[]) WITH ORDINALITY AS a (dev_eui, version, index) ORDER BY index
 """
 
-# A collar whose clock is ahead confirms the versions $2, or those of later moves, before their time $3.
+# A collar whose clock is ahead can activate the versions $2 before their time $3. It then confirms one of
+# them, or confirms a later version before that version's own time.
 _SELECT_FIRST_CONFIRMATION = """
-    SELECT min(received_at) FROM receipts WHERE ranch_id = $1 AND version = ANY ($2 || ARRAY(
-        SELECT DISTINCT version FROM versions WHERE ranch_id = $1 AND version > ($2::integer[])[1]
-            AND $3::float8 BETWEEN assigned_at AND activate_at
-    )) AND kind = 'confirmed'
+    SELECT min(first_received_at) FROM (
+        SELECT DISTINCT version, activate_at FROM versions
+        WHERE ranch_id = $1 AND version >= ($2::integer[])[1]
+            AND (version = ANY ($2) OR (assigned_at <= $3::float8 AND activate_at NOTNULL))
+    ) v, LATERAL (
+        SELECT min(received_at) AS first_received_at FROM receipts
+        WHERE ranch_id = $1 AND version = v.version AND kind = 'confirmed'
+    ) r WHERE version = ANY ($2) OR first_received_at < activate_at
 """
 
 _HAS_EDIT = """(
