@@ -148,6 +148,10 @@ class Farmers:
             herd_keys |= list_changed_herds(ranch.model, predict_model(ranch.model, reviewed))
             is_outdated = not herd_keys.isdisjoint(list_changed_herds(before, ranch.model))
             reply = await self._save_reviewed(reviewed, request, review)
+            paddock_id = getattr(reviewed.operation, "paddock_id", None)
+            if before.paddock_shapes.get(paddock_id) != ranch.model.paddock_shapes.get(paddock_id):
+                require_equal("refusal after a change of the paddock", paddock_id, bool(reply.refusal), True)
+                is_outdated = True
             is_conflict = reply.refusal == "plan_changed" and is_outdated
             if reply.refusal == "plan_changed" and not is_outdated:
                 reply = await self._repeat_review(reviewed, request, review)
