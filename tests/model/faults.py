@@ -175,20 +175,22 @@ class Faults:
         for ranch in world.ranches:
             await check_ranch(world, ranch)
             versions |= {name: each["desired_version"] for name, each in ranch.collars.items()}
-        # The backup includes what a farmer has chosen for a collar since the previous restore.
-        untold_names = world.ahead_names - world.warned_names - world.replanned_names
+        # The backup includes which collars await a farmer since the previous restore, and what was told.
+        name_sets = deepcopy(
+            (world.ahead_names, world.warned_names, world.replanned_names, world.entered_names)
+        )
         known_versions = versions | {
             name: max(world.devices[name].list_versions())
             for ranch in world.ranches
             for name in ranch.model.retired_dev_euis
         }
-        self._backups.insert(0, (path, states, versions, known_versions, untold_names))
+        self._backups.insert(0, (path, states, versions, known_versions, name_sets))
 
     async def restore_backup(self, step):
         if not self._backups:
             raise UnspecifiedError("there is no backup")
         world = self.world
-        path, states, versions, known_versions, ahead_names = self._backups[step.age % len(self._backups)]
+        path, states, versions, known_versions, name_sets = self._backups[step.age % len(self._backups)]
         async with Database(self._database_url) as database:
             if not step.keeps_uplink_orders:
                 async with database.write() as connection:
@@ -217,11 +219,13 @@ class Faults:
         world.restored_s = world.now_s
         world.advance_time(1)
         world.backup_versions = dict(versions)
-        world.warned_names, world.replanned_names = set(), set()
-        world.ahead_names = ahead_names | {
+        lost_names = {
             name for name, each in world.devices.items() if max(each.list_versions()) > known_versions[name]
         }
-        world.entered_names = set()
+        world.ahead_names, world.warned_names, world.replanned_names, world.entered_names = (
+            names - lost_names for names in name_sets
+        )
+        world.ahead_names |= lost_names
         for name, device in world.devices.items():
             world.lost_versions |= {
                 (name, each) for each in device.list_versions() if each > known_versions[name]
