@@ -32,10 +32,8 @@ def _check_convergence(world, ranch, name):
     awaits_farmer = max(versions) > world.backup_versions.get(name, inf) and world.has_restored_fence(collar)
     awaits_farmer |= name in world.ahead_names
     # A farmer's undelivered choice does not apply to the herd in which the collar enters service later.
-    awaits_farmer |= (
-        name in world.entered_names
-        and any((name, version) in world.lost_versions for version in versions)
-        and model.get_due_move(model.collars[name], model.now_s).sequence < ranch.restored_change_count
+    awaits_farmer |= name in world.entered_names and any(
+        (name, each) in world.lost_versions for each in versions
     )
     if awaits_farmer and "unknown_version" in collar["flags"] and not collar["has_due_fence"]:
         return  # After a restore, such a collar keeps what it holds until a farmer chooses a fence.

@@ -47,7 +47,7 @@ async def transfer_collar(world, step):
             (target, target_model, "changes"),
         ):
             check_change_set(ranch.model, model, ranch.translator.parse_change_set(reply.json[key]), SHAPES)
-            world.record_change(ranch, model, reply.json)
+            world.record_change(ranch, model, reply.json, [name] if loses_fence else [])
         world.devices[name].record_foreign_versions()  # Its versions are the former ranch's.
         # The new ranch does not know the former's fences, so a transfer that warns ends the containment.
         codes = {warning["code"] for warning in reply.json["warnings"]}

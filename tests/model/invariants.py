@@ -95,6 +95,7 @@ def _check_unchosen_versions(world, ranch, name):
         or model.get_due_move(collar, model.now_s).sequence >= ranch.restored_change_count
     ):
         world.ahead_names.discard(name)
+        world.entered_names.discard(name)
     if any(move.sequence >= ranch.restored_change_count for move in model.list_future_moves(collar)):
         world.replanned_names.add(name)
     is_untold = name in world.ahead_names - world.warned_names - world.replanned_names

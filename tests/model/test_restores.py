@@ -1,6 +1,13 @@
 """A collar keeps what a restore has lost until a farmer is told, whatever the backup says of it."""
 
-from cuesta.checker.model.operations import CancelEdit, ReplacePlan, SaveEdit
+from cuesta.checker.model.operations import (
+    CancelEdit,
+    CollarEntry,
+    RegisterCollars,
+    ReplacePlan,
+    RetireCollar,
+    SaveEdit,
+)
 from tests.model import steps
 from tests.model.backend import start_backend
 from tests.model.generator import RestoreStepGenerator
@@ -23,6 +30,7 @@ LONG_PLAN = [
     Operate(SaveEdit("pen", dev_euis=("c1",), shape="A", until_s=600)),
     *(Converge(), AdvanceTime(600), Converge(), *LOST_EDIT, RestoreBackup(), Converge()),
 ]
+TRANSFER = steps.TransferCollar("transfer", "c1", "spares", confirm_fence_removal=True)
 EXCHANGE = steps.ExchangeFrames(("c0", "c1", "c2"), 10)
 SILENCE = [steps.SetCoverage(("c0", "c1", "c2")), RestoreBackup(), AdvanceTime(3600)]
 SEQUENCES = {
@@ -31,6 +39,16 @@ SEQUENCES = {
     "no receipt in the backup": [*PLAN, *LOST_EDIT, RestoreBackup(), CANCELLATION],
     "long plan": [*LONG_PLAN, AdvanceTime(18_000), Converge(), AdvanceTime(320_000)],
     "storage loss in a long plan": [*LONG_PLAN, AdvanceTime(18_000), Converge(), steps.EraseStorage("c1")],
+    "confirmed fence removal": [*PLAN, Converge(), *LOST_EDIT, RestoreBackup(), Converge(), TRANSFER],
+    "confirmed removal of an undelivered fence": [
+        Operate(SaveEdit("first", "cows", shape="A", activate_at_s=1800)),
+        *(*LOST_EDIT, AdvanceTime(3600), RestoreBackup(), TRANSFER),
+    ],
+    "removal from a reused collar": [
+        *(*PLAN, Converge(), *LOST_EDIT, RestoreBackup(), Converge(), Operate(RetireCollar("retire", "c1"))),
+        Operate(RegisterCollars("reuse", (CollarEntry("c1", "spares", "17"),))),
+    ],
+    "transfer that states no removal": [*LOST_EDIT, RestoreBackup(), Converge(), TRANSFER],
     "silent with a lost fence": [*PLAN, Converge(), *LOST_EDIT, *SILENCE, CANCELLATION, steps.SetCoverage()],
     "silent without a lost fence": [
         *PLAN,

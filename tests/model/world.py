@@ -92,7 +92,7 @@ class World:
         self.announced_names = set()  # `changes.fences` has listed these names in the present step.
         self.ahead_names = set()  # These hold a lost version, and no farmer has chosen their fence since.
         self.replanned_names = set()  # These have had a move from after the restore in their plan.
-        self.entered_names = set()  # These have entered service since the restore.
+        self.entered_names = set()  # These have entered service, and no farmer has chosen their fence since.
         self.lost_versions = set()  # Each is a collar's name, and a version of it that any restore has lost.
         self.withheld_versions = set()  # Each is a silent collar's name, and a reissue of the backup's fence.
         self.version_floor = -1  # Versions from after the latest restore are above this value.
@@ -140,8 +140,11 @@ class World:
         """Return whether the due version of `collar`, as the API lists it, is from before a restore."""
         return collar["due_version"] <= self.version_floor
 
-    def record_change(self, ranch, model, response):
-        """Record that the operation which got `response` has made `model` the state of `ranch`."""
+    def record_change(self, ranch, model, response, unfenced_names=()):
+        """Record that the operation which got `response` has made `model` the state of `ranch`.
+
+        `unfenced_names` are the collars whose fence removal the request had to confirm.
+        """
         warnings = parse_warnings(response, self.epoch)
         if "changes" in response:
             names = {name for each in response["changes"]["fences"] for name in each["dev_euis"]}
@@ -149,7 +152,13 @@ class World:
             names = model.collars.keys() - list_unmoved_collars(ranch.model, model)
         # A response cannot say which fence a collar that enters service has had since the backup.
         self.announced_names.update(names & ranch.model.collars.keys())
-        self.entered_names.update(model.collars.keys() - ranch.model.collars.keys())
+        entered_names = model.collars.keys() - ranch.model.collars.keys()
+        self.entered_names.update(entered_names)
+        # It can say that the collar is left with none, however.
+        self.announced_names.update(unfenced_names)
+        for warning in warnings:
+            if warning.code == "fence_removed" and None in warning.move_times_s:
+                self.announced_names.update(entered_names.intersection(warning.dev_euis))
         self.traces.record_operation(model, next(reversed(model.changes)), warnings)
         ranch.judge.record_operation(ranch.model, model, warnings)
         self.set_model(ranch, model)

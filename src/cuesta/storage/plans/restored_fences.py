@@ -6,7 +6,7 @@ one only to a collar whose reports show no lost version (journal/collars-after-a
 """
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from cuesta.domain.change_sets import ChangeKind, ChangeSet
@@ -49,14 +49,14 @@ async def protect_lost_versions(
     `kind` and `change_set` are those of a farmer's operation. Return its warnings about the collars that get
     the backup's fence or moves.
     """
-    versions = {key: each.schedule.versions for each in issue.cohorts for key in each.changed_dev_euis}
+    versions = _map_changed_versions(issue)
     fences = change_set.fences if change_set else []
     collars = await _fetch_uncertain_collars(
         ranch, set(versions).difference(*(each.dev_euis for each in fences))
     )
-    withheld = _select_entering_versions(after, versions, ranch.version_floor)
-    if not (collars or withheld):
+    if not collars:
         return []
+    withheld = {}
     is_immediate_edit = kind in ("edit", "transit") and bool(fences)
     blocking = []
     warned = defaultdict(list)
@@ -82,34 +82,50 @@ async def protect_lost_versions(
             withheld[dev_eui] = new_versions[-1 if is_unchosen and not has_new_moves else 0]
     if blocking:
         raise RestoredFenceError(sorted(blocking))
-    if withheld:
-        await lock_collars(ranch.connection, list(versions))
-        await ranch.connection.executemany(
-            """UPDATE collars SET restored_version = $2 FROM installation
-            WHERE dev_eui = $1 AND confirmed_version <= version_floor
-                AND ($2 > version_floor OR $2 < restored_version)""",
-            withheld.items(),
-        )
+    await _withhold_versions(ranch, issue, withheld)
     return [
         Finding(Risk("restores_fences", "caution"), herd_id, None, frozenset(dev_euis))
         for herd_id, dev_euis in warned.items()
     ]
 
 
-def _select_entering_versions(
-    state: PlanState, versions: Mapping[str, Sequence[int]], version_floor: int
-) -> dict[str, int]:
-    """Return the `restored_version` of each collar that enters service with a due move from the backup.
+async def protect_entering_collars(
+    ranch: LockedRanch, state: PlanState, issue: Issue, findings: Iterable[Finding]
+) -> None:
+    """Withhold a due move of the backup from each collar that enters service, unless `findings` state it.
 
-    The restore can have lost an earlier registration of that collar, together with its fences.
+    The restore can have lost an earlier registration of that collar, together with its fences. So the only
+    result that an operation can state is that no fence will hold the animal.
     """
-    selected: dict[str, int] = {}
-    for cohort in (each for each in state.cohorts if version_floor and not each.cohort_id):
+    if not (cohorts := [each for each in state.cohorts if ranch.version_floor and not each.cohort_id]):
+        return
+    versions = _map_changed_versions(issue)
+    removals = (each for each in findings if each.risk.code == "fence_removed" and not each.risk.details)
+    unfenced = set[str]().union(
+        *(each.dev_euis for each in removals if not (each.move and each.move.activate_at))
+    )
+    withheld: dict[str, int] = {}
+    for cohort in cohorts:
         keys = [step.move.key for step in state.list_steps(cohort)]
-        if keys[0] <= version_floor:
-            index = -1 if max(keys) <= version_floor else 0
-            selected |= {dev_eui: versions[dev_eui][index] for dev_eui in cohort.dev_euis & versions.keys()}
-    return selected
+        if keys[0] <= ranch.version_floor:
+            index = -1 if max(keys) <= ranch.version_floor else 0
+            withheld |= {key: versions[key][index] for key in (cohort.dev_euis - unfenced) & versions.keys()}
+    await _withhold_versions(ranch, issue, withheld)
+
+
+def _map_changed_versions(issue: Issue) -> dict[str, Sequence[int]]:
+    return {key: each.schedule.versions for each in issue.cohorts for key in each.changed_dev_euis}
+
+
+async def _withhold_versions(ranch: LockedRanch, issue: Issue, restored_versions: Mapping[str, int]) -> None:
+    if restored_versions:
+        await lock_collars(ranch.connection, list(_map_changed_versions(issue)))
+        await ranch.connection.executemany(
+            """UPDATE collars SET restored_version = $2 FROM installation
+            WHERE dev_eui = $1 AND confirmed_version <= version_floor
+                AND ($2 > version_floor OR $2 < restored_version)""",
+            restored_versions.items(),
+        )
 
 
 def _list_pending_moves(state: PlanState, cohort: Cohort) -> list[tuple[float, int]]:

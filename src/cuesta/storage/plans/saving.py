@@ -32,7 +32,7 @@ from cuesta.storage.plans.handovers import fetch_affected_holdings, prepare_issu
 from cuesta.storage.plans.herd_names import check_new_herd_ids
 from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.plans.queue import check_queue
-from cuesta.storage.plans.restored_fences import protect_lost_versions
+from cuesta.storage.plans.restored_fences import protect_entering_collars, protect_lost_versions
 from cuesta.storage.plans.retired_collars import update_retired_collars
 from cuesta.storage.plans.reviews import add_reviewed_risks, check_reviewed_changes
 from cuesta.storage.plans.risks import assess_operation
@@ -81,6 +81,7 @@ async def save_change(
         *restore_findings,
         *known_findings,
     ]
+    await protect_entering_collars(ranch, after, issue, findings)
     findings += await update_retired_collars(ranch, kind, before, after, edits)
     if kind in ("edit", "transit"):
         findings += list_loss_findings(change_set, edits[0].herd_id, known_edits)
