@@ -42,12 +42,14 @@ async def transfer_collar(world, step):
     world.counts["operations"] += 1
     if not reply.refusal:
         check_lost_pens(source.model, source_model, step, parse_warnings(reply.json, world.epoch))
+        is_unfenced = source.model.get_due_fence(name) and not target_model.get_due_fence(name)
+        unfenced_names = [name] if is_unfenced else []
         for ranch, model, key in (
             (source, source_model, "former_changes"),
             (target, target_model, "changes"),
         ):
             check_change_set(ranch.model, model, ranch.translator.parse_change_set(reply.json[key]), SHAPES)
-            world.record_change(ranch, model, reply.json, [name] if loses_fence else [])
+            world.record_change(ranch, model, reply.json | {"changes": reply.json[key]}, unfenced_names)
         world.devices[name].record_foreign_versions()  # Its versions are the former ranch's.
         # The new ranch does not know the former's fences, so a transfer that warns ends the containment.
         codes = {warning["code"] for warning in reply.json["warnings"]}
