@@ -46,6 +46,9 @@ The stricter model then failed on these seeds, each time because its own predict
 | 41220018 | The backup knows a retired collar's version. |
 | 41190061 | An hour of the model's time can pass within one batch of contacts. |
 | 41190074, 41190136 | A collar with a lost version [awaits a farmer again](registration-after-a-restore.md) if it is transferred before a chosen fence arrives. |
+| 42000034 | A merge of a herd into the one that it was copied from keeps the due move. If it drops a pending move, it reissues that move, so the manual requires `unknown_version`. |
+| 43000409 | A paddock that is redrawn during a review changes a pending move's fence. The model now requires `plan_changed`. |
+| 7002 of `tests.restores` | A backup that follows a restore contains which collars still await a farmer. |
 
 ## New checks
 

@@ -1,5 +1,6 @@
 """Predicts when the manual permits 409 `plan_changed`, `stale_version` and `unknown_version`."""
 
+from cuesta.checker.containment.announcements import list_plan
 from cuesta.checker.model.undo import copy_without_releases
 from tests.model.world import list_unmoved_collars
 
@@ -52,6 +53,20 @@ def _may_block_operations(world, ranch, name):
     return has_lost_version and world.now_s - world.backend_lag_s <= device.last_webhook_s + SILENCE_S
 
 
+def _list_replanned_copy_holders(before, after):
+    """List the collars whose due moves in the two models are copies of one move, but whose plans differ."""
+
+    def list_original_names(model, name):
+        return [move.name.rpartition("/")[2] for move in list_plan(model, name)]
+
+    names = []
+    for name in before.collars.keys() & after.collars.keys():
+        old_plan, new_plan = (list_original_names(each, name) for each in (before, after))
+        if old_plan[0] == new_plan[0] and old_plan != new_plan:
+            names.append(name)
+    return names
+
+
 def may_restore_fence(world, ranch, before, after):
     """Return whether the operation can silently send the backup's fence to a collar with a later one."""
     herd_keys = list_changed_herds(before, after)
@@ -59,5 +74,5 @@ def may_restore_fence(world, ranch, before, after):
         before.collars[name].herd_key in herd_keys
         and before.get_due_move(before.collars[name], before.now_s).sequence < ranch.restored_change_count
         and _may_block_operations(world, ranch, name)
-        for name in list_unmoved_collars(before, after)
+        for name in [*list_unmoved_collars(before, after), *_list_replanned_copy_holders(before, after)]
     )
