@@ -49,6 +49,7 @@ The stricter model then failed on these seeds, each time because its own predict
 | 42000034 | A merge of a herd into the one that it was copied from keeps the due move. If it drops a pending move, it reissues that move, so the manual requires `unknown_version`. |
 | 43000409 | A paddock that is redrawn during a review changes a pending move's fence. The model now requires `plan_changed`. |
 | 7002 of `tests.restores` | A backup that follows a restore contains which collars still await a farmer. |
+| 32000205 | A reused collar that has left its former fence, and is inside its new animal's, raises no escape. |
 
 ## New checks
 

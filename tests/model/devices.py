@@ -39,6 +39,7 @@ class Uplink(NamedTuple):
     report: ReportedState
     sent_s: int
     clock_error_s: int  # This is the error of the network server's timestamp.
+    position: tuple[int, int]
 
 
 class Device:
@@ -61,6 +62,7 @@ class Device:
         self.is_in_coverage = True
         self.is_off_plan = self.has_foreign_versions = False
         self.has_sent_partial_report = False
+        self.reused_s, self.former_version = inf, 0  # The collar held up to this version at its latest reuse.
         self.reset_reports(event_sequence=0)
         self.is_reported_escaped = self.may_continue_escape = False
         self._fix_error_m = (MIN_FIX_ERROR_M, MAX_FIX_ERROR_M)[index % 2]
@@ -87,6 +89,9 @@ class Device:
         """Record that the collar's ranch can lack its versions for another reason than a restore."""
         self.faults.add("unknown_version")
         self.has_foreign_versions = True
+
+    def record_reuse(self, time_s):
+        self.reused_s, self.former_version = time_s, max(self.list_versions())
 
     def list_versions(self):
         return [move.version for move in (self.firmware.flash.active, *self.firmware.flash.stored_moves)]
@@ -154,7 +159,7 @@ class Device:
         data = self.firmware.build_report(self.position, 90, self.max_report_bytes)
         frame = DataFrame(self._session_number, self._frame_counter, ApplicationPayload(PORT, data))
         self.latest_uplink = Uplink(
-            frame, self._report_reader.read_report(decode_report(data)), time_s, clock_error_s
+            frame, self._report_reader.read_report(decode_report(data)), time_s, clock_error_s, self.position
         )
         return self.latest_uplink
 

@@ -1,6 +1,8 @@
 """Every reported escape raises one event before its webhook succeeds, and shows until a return."""
 
+from cuesta.checker.containment.land import compute_distance_m
 from cuesta.checker.model.comparison import MismatchError, require_equal
+from cuesta.protocol.fence import convert_to_degrees
 
 
 async def check_accepted_uplink(world, ranch, name, uplink, is_duplicate):
@@ -11,6 +13,9 @@ async def check_accepted_uplink(world, ranch, name, uplink, is_duplicate):
     is_pruned = uplink.sent_s + min(0, uplink.clock_error_s) <= world.prune_cutoff_s
     if report.containment == "escaped" and (is_pruned or uplink.sent_s <= world.restored_s):
         await world.reset_reports(ranch, [name])  # The record by which to recognize this replay may be gone.
+        return
+    if report.containment == "escaped" and _may_be_carried(world, ranch, name, uplink):
+        await world.reset_reports(ranch, [name])
         return
     previous_count = device.reports.min_escape_count
     device.reports.record_acceptance(report.run_number, report.containment)
@@ -26,6 +31,21 @@ async def check_accepted_uplink(world, ranch, name, uplink, is_duplicate):
     if device.is_reported_escaped:
         collar = await world.require_success(ranch, "GET", f"/collars/{name}")
         require_equal("containment after an escape", name, collar["containment"], "escaped")
+
+
+def _may_be_carried(world, ranch, name, uplink):
+    """docs/reference/time.md#escapes: a reused collar raises no escape from its former fence."""
+    device = world.devices[name]
+    if uplink.sent_s < device.reused_s or uplink.report.confirmed_version > device.former_version:
+        return False
+    has_reported_inside = any(
+        device.reused_s < each.sent_s <= uplink.sent_s and each.report.containment == "contained"
+        for each in device.delivered_uplinks
+    )
+    position = convert_to_degrees(uplink.position)
+    return not has_reported_inside and any(
+        compute_distance_m(position, world.shapes[shape]) == 0 for shape in ranch.model.get_due_fence(name)
+    )
 
 
 async def _count_uncertain_escapes(world, ranch, name):

@@ -157,7 +157,17 @@ class Sequence:
             await self._dispatch_step(step)
             world.counts[type(step).__name__] += 1
         for ranch, model in zip(world.ranches, models, strict=True):
-            await world.reset_reports(ranch, _list_refitted_collars(model, ranch.model))
+            refitted_names = _list_refitted_collars(model, ranch.model)
+            await world.reset_reports(ranch, refitted_names)
+            for name in refitted_names:
+                former = model.collars.get(name)
+                # In the same herd, another ear tag alone can be a correction.
+                collar = ranch.model.collars[name]
+                if not former or (former.herd_key, former.timeline_key) != (
+                    collar.herd_key,
+                    collar.timeline_key,
+                ):
+                    world.devices[name].record_reuse(world.now_s)
             if ranch.model is not model and not isinstance(step, steps.Converge):
                 await check_ranch(world, ranch)
 

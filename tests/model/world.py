@@ -75,6 +75,7 @@ class World:
     def __init__(self, node):
         self.node = node
         self.epoch = node.epoch
+        self.shapes = SHAPES
         self.now_s = 0
         self.backend_lag_s = self.network_offset_s = 0
         self.prune_cutoff_s = self.restored_s = -inf
