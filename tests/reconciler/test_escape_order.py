@@ -127,7 +127,6 @@ def test_delays_and_losses_at_a_rejoin_divide_no_escape():
     assert list_errors(world) == []
 
 
-@pytest.mark.xfail(strict=True, reason="An escape that lacks a frame counter can count as certain.")
 @pytest.mark.parametrize("seed", [711241, 713126, 719299])
 def test_all_faults_together_state_no_wrong_end_as_certain(seed):
     [(_, world)] = run_worlds(FAULTS, [seed])

@@ -213,11 +213,11 @@ async def test_a_former_owners_late_write_shows_its_position_unless_there_is_a_n
     assert ((await collar.get_status()).position == initial_position) == has_newer_position
 
 
-@pytest.mark.xfail(strict=True, reason="A version from after a restore does not count as proof of liveness.")
 async def test_a_lost_uplink_divides_no_escape_from_a_fence_that_is_newer_than_the_restore(collar):
     restored_at = collar.ranch.now = collar.ranch.now + 600
     await start_restored_node(collar)
     await collar.send_reports("escaped")
+    await collar.ranch.database.fetch("UPDATE installation SET version_floor = $1", collar.version)
     collar.version = (await collar.ranch.save([COW_1], create_paddock(2))).version
     record = await collar.ranch.load_record(COW_1)
     collar.reconciler.update_collar(structs.replace(record, order_lost_at=restored_at))

@@ -20,8 +20,10 @@ from cuesta.domain.report_order import (
     MAX_WEBHOOK_LATENCY_S,
     fits_between,
     get_frame_gap,
+    has_certain_order,
     have_equal_ages,
     is_ambiguous,
+    is_certain_successor,
     is_in_sequence,
     is_near_successor,
     is_ordered,
@@ -50,22 +52,17 @@ class Escape:
     # While it is in progress, the log is needed from this time on, to find its reports without a successor.
     unproven_since: float | None = None
 
-    def may_end_before(self, report: ContainmentReport) -> bool:
-        """Return whether the backend can have accepted and forgotten a return between `last` and `report`."""
+    def may_precede_forgotten_report(self, report: ContainmentReport) -> bool:
+        """Return whether a crash or a restore can have lost a report between `last` and `report`."""
         may_be_overtaken = not have_equal_ages(self.last, report)
-        was_unknown = all(
+        return all(
             each.may_precede_lost_return or (may_be_overtaken and each.reported_at < each.returns_known_since)
             for each in (self.first, self.last)
         )
-        return was_unknown and get_frame_gap(self.last, report) != 1
 
     def is_known_until(self, report: ContainmentReport) -> bool:
         """Return whether the log certainly has every accepted report between `last` and `report`."""
-        last = self.last
-        may_be_restamped = last.may_be_lost_report and not last.is_answer
-        if may_be_restamped and get_frame_gap(last, report) != 1:
-            return False
-        return is_in_sequence(last, report) and not self.may_end_before(report)
+        return is_certain_successor(self.last, report) and not self.may_precede_forgotten_report(report)
 
     def record_lost_period(self, lost_since: float, frame_counters: Collection[int]) -> None:
         """Record that a restore has lost the reports that arrived after `lost_since`.
@@ -90,7 +87,7 @@ class Escape:
         max_gap = 1 if self.first.arrival is last.arrival is Arrival.UNORDERED else MAX_PROVEN_FRAME_GAP
         if were_old and get_frame_gap(last, report) > max_gap:
             return False
-        if self.may_end_before(report):
+        if self.may_precede_forgotten_report(report) and get_frame_gap(last, report) != 1:
             # No return was forgotten if the collar needed all missing counters for its reports since then.
             known_since = max(last.returns_known_since, report.returns_known_since)
             min_report_count = _count_min_reports(known_since, report.reported_at)
@@ -102,6 +99,12 @@ class Escape:
             return False
         is_restart = report.frame_counter <= MAX_PROVEN_FRAME_GAP and not is_ambiguous(last)
         return is_successor(last, report) or not last.may_be_lost_report or is_restart
+
+    def is_contradicted_by(self, report: ContainmentReport) -> bool:
+        """Return whether `report` has one of this escape's frame counters, but a time outside the escape."""
+        first, final = self.first, self.end or self.last
+        is_during = _get_sort_key(first) <= _get_sort_key(report) <= _get_sort_key(final)
+        return first.frame_counter <= report.frame_counter <= final.frame_counter and not is_during
 
     def may_include(self, report: ContainmentReport) -> bool:
         """Return whether the collar can have sent `report`, whose order is unknown, during this escape."""
@@ -219,11 +222,7 @@ class ContainmentLog:
 
     def _is_uncertain(self, escape: Escape) -> bool:
         if end := escape.end:
-            # After a clock step, the reports in a gap can be elsewhere in the log.
-            step_s = end.timestamp - escape.last.timestamp - (end.reported_at - escape.last.reported_at)
-            max_gap = MAX_PROVEN_FRAME_GAP if abs(step_s) <= MAX_WEBHOOK_LATENCY_S else 1
-            is_near = get_frame_gap(escape.last, end) <= max_gap
-            if not (is_near and escape.is_known_until(end)):
+            if not (is_near_successor(escape.last, end) and escape.is_known_until(end)):
                 return True
         elif escape.ended_at is not None:
             return True
@@ -235,7 +234,9 @@ class ContainmentLog:
             if gap < 0 or (is_prompt and (gap == 0 or previous.arrival is not Arrival.HIGHEST)):
                 return True
         return any(
-            escape.may_include(each) for each in self._reports if each.is_time_estimated or is_ambiguous(each)
+            escape.may_include(each)
+            for each in self._reports
+            if each.is_time_estimated or is_ambiguous(each) or escape.is_contradicted_by(each)
         )
 
     def _share_stored_escape(self, first: ContainmentReport, second: ContainmentReport) -> bool:
@@ -267,7 +268,7 @@ class ContainmentLog:
     def _add_member(self, report: ContainmentReport, escape: Escape) -> None:
         if report is not escape.first:
             escape.is_uncertain |= not escape.is_known_until(report)
-        escape.is_uncertain |= report.may_be_carried
+        escape.is_uncertain |= report.may_be_carried or not has_certain_order(report)
         escape.last = report
         escape.position = escape.position or report.position
         if stored := self._escapes_by_digest.get(report.digest):

@@ -41,6 +41,20 @@ def have_equal_ages(first: ContainmentReport, second: ContainmentReport) -> bool
     return abs(drift_s) <= MAX_WEBHOOK_LATENCY_S
 
 
+def has_certain_order(report: ContainmentReport) -> bool:
+    """Return whether no counter reset, restore or estimate leaves the time of `report` in doubt."""
+    may_be_lost_report = report.may_be_lost_report and not report.is_answer
+    return not (is_ambiguous(report) or report.is_time_estimated or may_be_lost_report)
+
+
+def is_certain_successor(earlier: ContainmentReport, later: ContainmentReport) -> bool:
+    """Return whether the session, the counters and the server's clock are unbroken up to `later`."""
+    step_s = later.timestamp - earlier.timestamp - (later.reported_at - earlier.reported_at)
+    return (
+        is_in_sequence(earlier, later) and abs(step_s) <= MAX_WEBHOOK_LATENCY_S and has_certain_order(later)
+    )
+
+
 def is_ordered(
     before: ContainmentReport | None, report: ContainmentReport, after: ContainmentReport | None
 ) -> bool:

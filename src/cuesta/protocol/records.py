@@ -8,7 +8,7 @@ from enum import Enum, IntEnum
 from msgspec import Struct
 
 from cuesta.protocol.capabilities import Capabilities
-from cuesta.protocol.fence import Assignment, Fence, Point
+from cuesta.protocol.fence import MAX_VERSION, Assignment, Fence, Point
 from cuesta.protocol.report import Containment, HandoverState
 from cuesta.protocol.tags import ReceiptKind
 
@@ -57,6 +57,8 @@ class CollarRecord(Struct, frozen=True, gc=False):
     unactivated_fences: tuple[Fence, ...] = ()
     # This is the fingerprint of the fence from which the confirmed version hands over, if it names only one.
     confirmed_predecessor: int | None = None
+    # Higher versions are from after the latest restore, so no report that it has lost can name them.
+    version_floor: int = MAX_VERSION
 
     @property
     def last_version(self) -> int:

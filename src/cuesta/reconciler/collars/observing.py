@@ -145,14 +145,15 @@ def _log_report(
     timestamp = uplink.received_at + (order.clock_offset_s if arrival in (Arrival.OLD, Arrival.LATE) else 0)
     has_other_time = abs(reported_at - timestamp) > MAX_WEBHOOK_LATENCY_S
     fence = collar.find_fence(active.receipt.version)
+    may_be_lost_report = order.may_be_lost_uplink and active.receipt.version <= collar.record.version_floor
     report = structs.replace(
         build_containment_report(uplink, active, position, arrival, now),
         is_time_estimated=has_other_time and arrival is not Arrival.HIGHEST,
         reported_at=reported_at,
-        may_precede_lost_return=_may_be_lost_replay(collar, reported_at, now),
+        may_precede_lost_return=may_be_lost_report and _may_be_lost_replay(collar, reported_at, now),
         returns_known_since=_find_known_returns_start(collar, uplink, now),
         is_answer=arrival in (Arrival.HIGHEST, Arrival.LATEST) and has_proven_liveness(collar),
-        may_be_lost_report=order.may_be_lost_uplink,
+        may_be_lost_report=may_be_lost_report,
         fence_fingerprint=fence.fingerprint if fence else None,
         has_slow_clock=order.has_slow_clock(now - uplink.received_at),
     )
@@ -196,8 +197,7 @@ def _find_known_returns_start(collar: CollarState, uplink: Uplink, now: float) -
 def _may_be_lost_replay(collar: CollarState, reported_at: float, now: float) -> bool:
     """Return whether no live uplink is known to have arrived since a restore. One would expose a replay."""
     return (
-        collar.order.may_be_lost_uplink
-        and collar.record.order_lost_at > 0
+        collar.record.order_lost_at > 0
         and reported_at < collar.observation.live_since
         and now - collar.observation.first_arrived_at < MIN_RESTART_DURATION_S
     )

@@ -17,7 +17,7 @@ from asyncpg import Record
 
 from cuesta.domain.schedules import MOVE_HORIZON
 from cuesta.protocol.capabilities import Capabilities
-from cuesta.protocol.fence import Assignment, Fence
+from cuesta.protocol.fence import MAX_VERSION, Assignment, Fence
 from cuesta.protocol.group_records import RanchGroups
 from cuesta.protocol.records import CollarRecord
 from cuesta.protocol.report import Containment
@@ -51,7 +51,7 @@ _SELECT_COLLARS = f"""
             WHERE r.dev_eui = c.dev_eui AND version = confirmed_version AND kind = 'confirmed'
         ) END AS previous_fingerprint,
         greatest(confirmed_version, stored_version, 1) <= (SELECT version_floor FROM installation)
-            AS may_be_ahead_of_backup,
+            AS may_be_ahead_of_backup, (SELECT version_floor FROM installation),
         {RELEASE_VERSION} AS release_version,
         CASE WHEN {AWAITS_REPORT} THEN (
             SELECT counter_floor / 1e6::float8 FROM installation WHERE NOT has_uplink_orders
@@ -230,6 +230,7 @@ async def _build_records(
             uplink_order=row["uplink_order"] or b"",
             order_lost_at=row["order_lost_at"] or 0.0,
             restored_version=row["restored_version"],
+            version_floor=row["version_floor"] or MAX_VERSION,
             gateway_id=row["gateway_id"] and intern(row["gateway_id"]),
         )
         async for batch in iterate_batches(selected)
