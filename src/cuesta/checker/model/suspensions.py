@@ -59,10 +59,12 @@ def restore_suspended_moves(ranch: RanchModel, change: Change) -> Change:
             deltas[key] = Delta(added, dropped + moves)
         elif key in herd_keys:
             suspend_moves(ranch, labels[0], key, moves)
+        elif label in labels:
+            suspend_moves(ranch, label, key, moves)
         else:
             suspended = (move for each in labels for move in _get_suspended_moves(ranch, each, key))
             missing = _subtract_moves(moves, [*suspended, *ranch.timelines[key]])
-            suspend_moves(ranch, label if label in labels else labels[0], key, missing)
+            suspend_moves(ranch, labels[0], key, missing)
     return change._replace(deltas=deltas)
 
 
