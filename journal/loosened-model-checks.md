@@ -49,6 +49,9 @@ The stricter model then failed on these seeds, each time because its own predict
 | 42000034 | A merge of a herd into the one that it was copied from keeps the due move. If it drops a pending move, it reissues that move, so the manual requires `unknown_version`. |
 | 43000409 | A paddock that is redrawn during a review changes a pending move's fence. The model now requires `plan_changed`. |
 | 7002 of `tests.restores` | A backup that follows a restore contains which collars still await a farmer. |
+| 53000412 | The undo of a plan suspends a move again even if another undo has also made it pending. |
+| 53000853 | A report that adds a risk after an import's preview causes `import_changed`. A second preview must show that risk. |
+| 53000915 | A release replaces the lost version of a retired collar, and says so. |
 | 32000205 | A reused collar that has left its former fence, and is inside its new animal's, raises no escape. |
 
 ## New checks

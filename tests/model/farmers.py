@@ -87,7 +87,7 @@ class Farmers:
                 ranch = self.world.ranches[step.ranch_index]
                 _check_returned_plan(ranch, predict_model(ranch.model, step), step, review)
                 reply = await self._save_reviewed(step, request, review)
-                if reply.refusal == "plan_changed" and has_unwritten_contacts:
+                if reply.refusal in ("plan_changed", "import_changed") and has_unwritten_contacts:
                     reply = await self._repeat_review(step, request, review)
         else:
             reply = await self.send_request(step, request)
@@ -214,7 +214,10 @@ class Farmers:
         if new_review.refusal:
             return new_review
         parse_change_set = self.world.ranches[step.ranch_index].translator.parse_change_set
-        old, new = (parse_change_set(each.json["changes"]) for each in (review, new_review))
+        old, new = (
+            each.json["rows"] if step.mode == "import" else parse_change_set(each.json["changes"])
+            for each in (review, new_review)
+        )
         if old == new and _list_risks(new_review) <= _list_risks(review):
             raise MismatchError("plan_changed without a new risk", f"{review.json}, then {new_review.json}")
         self.world.counts["reviews of a new risk"] += 1
@@ -242,6 +245,8 @@ class Farmers:
             for warning in reply.json.get("warnings", ()):
                 if warning["code"] == "restores_fences":
                     world.warned_names.update(warning["dev_euis"])
+                elif warning["code"] == "releases_retired_collars":
+                    world.released_names.update(warning["dev_euis"])
 
     def _check_reply(self, ranch, before, step, reply):
         if self._is_optional_refusal(before, step, reply.refusal):

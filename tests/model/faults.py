@@ -226,6 +226,7 @@ class Faults:
             names - lost_names for names in name_sets
         )
         world.ahead_names |= lost_names
+        world.released_names = set()
         for name, device in world.devices.items():
             world.lost_versions |= {
                 (name, each) for each in device.list_versions() if each > known_versions[name]

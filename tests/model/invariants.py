@@ -96,6 +96,12 @@ def _check_unchosen_versions(world, ranch, name):
     ):
         world.ahead_names.discard(name)
         world.entered_names.discard(name)
+    if (
+        name in world.released_names
+        and device.geometry is None
+        and max(device.list_versions()) > world.version_floor
+    ):
+        world.ahead_names.discard(name)
     if any(move.sequence >= ranch.restored_change_count for move in model.list_future_moves(collar)):
         world.replanned_names.add(name)
     is_untold = name in world.ahead_names - world.warned_names - world.replanned_names

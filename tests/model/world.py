@@ -94,6 +94,7 @@ class World:
         self.ahead_names = set()  # These hold a lost version, and no farmer has chosen their fence since.
         self.replanned_names = set()  # These have had a move from after the restore in their plan.
         self.entered_names = set()  # These have entered service, and no farmer has chosen their fence since.
+        self.released_names = set()  # A release has named these retired collars since the restore.
         self.lost_versions = set()  # Each is a collar's name, and a version of it that any restore has lost.
         self.withheld_versions = set()  # Each is a silent collar's name, and a reissue of the backup's fence.
         self.version_floor = -1  # Versions from after the latest restore are above this value.
