@@ -14,6 +14,7 @@ from cuesta.storage.maintenance.restored_destinations import (
     compare_access_logs,
     suspend_unknown_destinations,
 )
+from cuesta.storage.maintenance.restored_keys import copy_changed_keys, keep_changed_keys
 from cuesta.storage.maintenance.restored_tokens import suspend_unknown_tokens
 
 
@@ -32,6 +33,7 @@ class ReplacedState:
     @classmethod
     async def fetch(cls, connection: Connection) -> Self:
         await _copy_uplink_orders(connection)
+        await copy_changed_keys(connection)
         return cls(*[await _dump_table(connection, table) for table in cls.__dataclass_fields__])
 
     async def apply_to_restored_data(self, connection: Connection, fleet_key: bytes | None) -> None:
@@ -45,6 +47,7 @@ class ReplacedState:
         ):
             raise FleetKeyError
         await _insert_missing_rows(connection, "signing_keys", self.signing_keys)
+        await keep_changed_keys(connection, self.access_log)
         is_replaced_later = await compare_access_logs(connection, self.access_log)
         await _insert_missing_rows(connection, "access_log", self.access_log)
         await connection.execute(
