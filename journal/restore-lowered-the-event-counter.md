@@ -6,7 +6,6 @@ sequences below the recipients' cursors, so no alert was sent, and nothing said 
 **Cause.** A restore set the counter to the time, whatever its value was.
 
 **Fix.** The counter is now at least the replaced database's, and at least the backup's plus the microseconds since that
-backup. It has no cost. After the first restore, herds still show `waiting` until the wrong time has passed, or until
-another restore, because a restore's time is also the floor of the revisions.
+backup. It has no cost. The [revisions](restore-lowered-the-revisions.md) had the same fault.
 
 **Test.** `test_restore_lowers_no_event_counter` in `tests/storage/test_backup.py`.

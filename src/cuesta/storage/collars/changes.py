@@ -96,9 +96,9 @@ async def load_ranch(
     ) as connection:
         ranch = await connection.fetchrow(
             """
-            SELECT revision, plan_time, last_version, $2 <= counter_floor AS is_complete, ARRAY(
+            SELECT revision, plan_time, last_version, ARRAY(
                 SELECT dev_eui FROM departures d WHERE ranch_id = $1 AND d.revision > $2
-            ) AS departed
+            ) AS departed, $2 <= counter_floor OR $2 > revision AS is_complete
             FROM ranches, installation WHERE ranch_id = $1
             """,
             ranch_id,

@@ -81,6 +81,7 @@ async def advance_counters(
         UPDATE contacts SET reported_version = NULL, reported_stored_version = NULL
         """
     )
+    await _lower_later_revisions(connection)
     # An earlier restore under a fast clock has left the sequences ahead of the time. They keep that lead.
     await connection.execute(
         """UPDATE event_counters SET last_sequence = greatest(counter_floor, last_sequence + $1, $2)
@@ -89,6 +90,21 @@ async def advance_counters(
         replaced.last_sequence,
     )
     return offset
+
+
+async def _lower_later_revisions(connection: Connection) -> None:
+    """An earlier restore under a fast clock has left revisions above `counter_floor`. Keep their order."""
+    for table in ("collars", "departures", "collar_groups"):
+        await connection.execute(
+            f"UPDATE {table} SET revision = counter_floor FROM installation WHERE revision > counter_floor"
+        )
+    await connection.execute(
+        """UPDATE changes c SET revision = lowered.revision FROM (
+            SELECT change_id,
+                counter_floor - dense_rank() OVER (PARTITION BY ranch_id ORDER BY revision DESC) AS revision
+            FROM changes, installation WHERE revision > counter_floor
+        ) AS lowered WHERE lowered.change_id = c.change_id"""
+    )
 
 
 def read_offset_files(directory: Path) -> int:
