@@ -32,6 +32,7 @@ from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import write_state
 from cuesta.deploy.hosts import layout
 from cuesta.deploy.hosts.rendering import RECOVERY_KEY_FILE, write_deployment
+from cuesta.deploy.hosts.reset import verify_target
 from cuesta.deploy.probes import query_condition
 from cuesta.deploy.process import Command, run_command
 from cuesta.deploy.programs import find_program, get_cache_directory, replace_link
@@ -267,6 +268,37 @@ async def test_restore_skips_a_base_backup_that_an_earlier_restore_has_undone(
         await add_ranch(database, "undone-too")
     await Host(deployment_directory, directory / "restored").restore_and_add_ranch("later", target)
     assert await Host(deployment_directory, directory / "new").restore_ranch_ids() == {"archived", "later"}
+
+
+async def test_time_that_a_restore_has_undone_needs_a_timeline(deployment_directory, directory):
+    async with run_archived_host(deployment_directory, directory) as (_, database):
+        first_target = RecoveryTarget(datetime.now(UTC))
+        await add_ranch(database, "undone")
+        undone_time = datetime.now(UTC)
+        await add_ranch(database, "undone-too")
+    host = Host(deployment_directory, directory / "restored")
+    await host.bootstrap_database(first_target)
+    async with host.run_server() as database:
+        await add_ranch(database, "later")
+        later_time = datetime.now(UTC)
+        await add_ranch(database, "latest")
+        await host.archive_current_segment()
+    host = Host(deployment_directory, directory / "new")
+    with pytest.raises(ClusterError, match="pass --timeline 1 to restore them, or --timeline 500"):
+        await host.bootstrap_database(RecoveryTarget(undone_time))
+    for target, expected_ids in [
+        (RecoveryTarget(undone_time, timeline=1), {"archived", "undone"}),
+        (RecoveryTarget(undone_time, timeline=500), {"archived"}),
+        (first_target, {"archived"}),
+        (RecoveryTarget(later_time), {"archived", "later"}),
+    ]:
+        assert await host.restore_ranch_ids(target) == expected_ids
+
+    # The operator returns to the end of timeline 1, which undoes all of timeline 500.
+    await host.restore_and_add_ranch("returned", RecoveryTarget(timeline=1))
+    with pytest.raises(ClusterError, match="pass --timeline 500 to restore them, or --timeline 1000"):
+        verify_target(host.archive, RecoveryTarget(later_time))
+    verify_target(host.archive, RecoveryTarget(undone_time))
 
 
 async def test_another_database_does_not_overwrite_the_archive(deployment_directory, directory):

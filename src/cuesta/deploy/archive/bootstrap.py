@@ -24,6 +24,7 @@ from cuesta.deploy.archive.timelines import (
     list_usable_backups,
     prepare_histories,
 )
+from cuesta.deploy.archive.undone_periods import verify_time_is_not_undone
 from cuesta.deploy.archive.wal import OWNER_PREFIX, WAL_PREFIX, build_restore_command
 from cuesta.deploy.configuration import format_database_url
 from cuesta.deploy.errors import ClusterError
@@ -56,6 +57,8 @@ class RecoveryTarget(msgspec.Struct, frozen=True):
             while backups and not has_own_wal(bucket, backups[-1], self.timeline):
                 backups.pop()
         self._verify_continuity(bucket, backup := self.select_backup(backups))
+        if self.time and self.timeline is None:
+            verify_time_is_not_undone(bucket, backup, self.time)
         return backup
 
     def _verify_continuity(self, bucket: Bucket, backup: BaseBackup) -> None:

@@ -10,6 +10,7 @@ import tempfile
 from contextlib import suppress
 from datetime import datetime, timedelta
 from itertools import groupby
+from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,7 +21,7 @@ from cuesta.deploy.errors import ClusterError
 CLOCK_TOLERANCE = timedelta(seconds=30)
 MAX_IDLE_SEGMENT_COUNT = 8  # An idle database ends with a few segments that have only checkpoints.
 
-_COMMIT_PATTERN = re.compile(r"lsn: (\w+)/(\w+), prev \S+ desc: (?:COMMIT|ABORT) ([\d-]+ [\d:.]+) UTC")
+_COMMIT_PATTERN = re.compile(r"lsn: (\w+/\w+), prev \S+ desc: (?:COMMIT|ABORT) ([\d-]+ [\d:.]+) UTC")
 
 
 class Commit(NamedTuple):
@@ -62,17 +63,43 @@ def select_target_lsn(commits: list[Commit], time: datetime) -> str | None:
     return uncertain_lsn
 
 
-def find_last_commit(bucket: Bucket, upload_times: dict[str, datetime]) -> Commit | None:
-    """Return the last commit in the segments of `upload_times`.
+def find_last_commit(
+    bucket: Bucket, upload_times: dict[str, datetime], end_lsn: float = inf
+) -> Commit | None:
+    """Return the last commit before `end_lsn` in the segments of `upload_times`."""
+    commits = _list_nearest_commits(bucket, sorted(upload_times.items(), reverse=True), 0, end_lsn)
+    return commits[-1] if commits else None
 
-    Return None if the last segments have no commit or are unreadable, because a restore may not need them.
+
+def find_first_commit(bucket: Bucket, upload_times: dict[str, datetime], start_lsn: int) -> Commit | None:
+    """Return the first commit from `start_lsn` on in the segments of `upload_times`."""
+    commits = _list_nearest_commits(bucket, sorted(upload_times.items()), start_lsn, inf)
+    return commits[0] if commits else None
+
+
+def parse_lsn(text: str) -> int:
+    high, low = text.split("/")
+    return int(high, 16) << 32 | int(low, 16)
+
+
+def _list_nearest_commits(
+    bucket: Bucket, segments: list[tuple[str, datetime]], start_lsn: int, end_lsn: float
+) -> list[Commit]:
+    """Return the commits between the two LSNs in the first few of `segments` that overlap them.
+
+    Unreadable segments give no commit, because a restore may not need them.
     """
-    segments = sorted(upload_times.items())
+    segments = [
+        item
+        for item in segments
+        if start_lsn - SEGMENT_BYTES < get_segment_number(item[0]) * SEGMENT_BYTES < end_lsn
+    ]
     with suppress(ClusterError, OSError):
         for segment_count in (1, MAX_IDLE_SEGMENT_COUNT):
-            if commits := _list_commits(bucket, dict(segments[-segment_count:])):
-                return commits[-1]
-    return None
+            commits = _list_commits(bucket, dict(sorted(segments[:segment_count])))
+            if commits := [each for each in commits if start_lsn <= parse_lsn(each.lsn) < end_lsn]:
+                return commits
+    return []
 
 
 def _list_commits(bucket: Bucket, upload_times: dict[str, datetime]) -> list[Commit]:
@@ -95,10 +122,6 @@ def _list_commits(bucket: Bucket, upload_times: dict[str, datetime]) -> list[Com
                 command, env={"TZ": "UTC"}, capture_output=True, text=True, check=False
             ).stdout
     return [
-        Commit(
-            f"{high}/{low}",
-            datetime.fromisoformat(f"{timestamp}Z"),
-            times_by_number[(int(high, 16) << 32 | int(low, 16)) // SEGMENT_BYTES],
-        )
-        for high, low, timestamp in _COMMIT_PATTERN.findall(output)
+        Commit(lsn, datetime.fromisoformat(f"{timestamp}Z"), times_by_number[parse_lsn(lsn) // SEGMENT_BYTES])
+        for lsn, timestamp in _COMMIT_PATTERN.findall(output)
     ]

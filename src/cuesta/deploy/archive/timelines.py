@@ -13,7 +13,7 @@ from pathlib import Path
 
 from cuesta.deploy.archive.base_backups import BaseBackup, list_base_backups
 from cuesta.deploy.archive.bucket import Bucket
-from cuesta.deploy.archive.target_times import find_last_commit
+from cuesta.deploy.archive.target_times import find_last_commit, parse_lsn
 from cuesta.deploy.archive.wal import (
     SEGMENT_BYTES,
     download_wal_file,
@@ -32,7 +32,7 @@ MAX_COPY_REORDERING = timedelta(seconds=30)  # A copy of a bucket writes several
 
 _MAX_UPLOAD_DELAY = timedelta(minutes=1)
 _CONCURRENCY_PERIOD = timedelta(minutes=5)
-_HISTORY_LINE_PATTERN = re.compile(rb"^(\d+)\t([0-9A-F]+)/([0-9A-F]+)", re.MULTILINE)
+_HISTORY_LINE_PATTERN = re.compile(r"^(\d+)\t([0-9A-F]+/[0-9A-F]+)", re.MULTILINE)
 
 
 def find_current_timeline(bucket: Bucket) -> int:
@@ -174,10 +174,16 @@ def _read_timeline_ends(bucket: Bucket, backups: list[BaseBackup], timeline: int
         backup_timelines = {1, *(backup.timeline for backup in backups)}
         while timeline not in backup_timelines and not find_wal_objects(bucket, f"{timeline:08X}.history"):
             timeline -= 1
+    fork_lsns = read_fork_lsns(bucket, timeline)
+    return {timeline: inf} | {ancestor: lsn // SEGMENT_BYTES for ancestor, lsn in fork_lsns.items()}
+
+
+def read_fork_lsns(bucket: Bucket, timeline: int) -> dict[int, int]:
+    """Return the LSN at which the way to `timeline` leaves each of its ancestors, oldest first."""
     history = BytesIO()
     for name in find_wal_objects(bucket, f"{timeline:08X}.history").values():
         bucket.download_stream(name, history)
-    ends = {timeline: inf}
-    for ancestor, high, low in _HISTORY_LINE_PATTERN.findall(history.getvalue()):
-        ends[int(ancestor)] = (int(high, 16) << 32 | int(low, 16)) // SEGMENT_BYTES
-    return ends
+    return {
+        int(ancestor): parse_lsn(lsn)
+        for ancestor, lsn in _HISTORY_LINE_PATTERN.findall(history.getvalue().decode(errors="replace"))
+    }
