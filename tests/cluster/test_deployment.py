@@ -28,7 +28,7 @@ from cuesta.deploy.hosts.installation import (
     remove_other_releases,
     validate_host_directory,
 )
-from cuesta.deploy.hosts.rendering import remove_added_host, write_deployment
+from cuesta.deploy.hosts.rendering import OPERATOR_FILES, remove_added_host, write_deployment
 from cuesta.deploy.hosts.rotation import advance_rotation
 from cuesta.deploy.process import Command, run_command
 from cuesta.deploy.programs import find_program
@@ -40,6 +40,12 @@ HOSTS = ["127.0.1.1", "127.0.1.2", "127.0.1.3"]
 
 def read_files(directory):
     return {path: path.read_text() for path in directory.rglob("*") if path.is_file()}
+
+
+def write_key_pair(directory, prefix=""):
+    identity = TlsIdentity.generate(HOSTS)
+    (directory / "public.crt").write_text(prefix + identity.certificate + identity.authority)
+    (directory / "public.key").write_text(prefix + identity.private_key)
 
 
 def test_second_render_keeps_the_secrets(tmp_path):
@@ -102,6 +108,37 @@ def test_invalid_settings_are_not_rendered(tmp_path, settings, expected_message)
     with pytest.raises(CommandError, match=expected_message):
         render_configuration(HOSTS, tmp_path)
     assert list(read_files(tmp_path)) == [tmp_path / "settings.env"]
+
+
+def test_certificate_with_another_key_is_neither_rendered_nor_installed(tmp_path):
+    write_key_pair(tmp_path, prefix="\ufeff")
+    directory = write_deployment(HOSTS, tmp_path, 443)[0]
+    installed = shutil.copytree(directory, tmp_path / "installed")
+    (tmp_path / "public.crt").write_text(TlsIdentity.generate(HOSTS).certificate)
+    expected_files = read_files(tmp_path)
+    with pytest.raises(CommandError, match="is not the unencrypted PEM key"):
+        render_configuration(HOSTS, tmp_path)
+    assert read_files(tmp_path) == expected_files
+
+    (tmp_path / "public.key").unlink()
+    render_configuration(HOSTS, tmp_path)
+    with pytest.raises(ClusterError, match=r"installed/etc/cuesta/nginx/public\.key is not the"):
+        validate_host_directory(directory, root=installed)
+
+
+def test_deleted_input_files_leave_no_content_in_the_host_directories(tmp_path):
+    write_deployment(HOSTS, tmp_path, 443)
+    expected_files = read_files(tmp_path)
+    write_key_pair(tmp_path)
+    (tmp_path / "settings.env").write_text(f"CUESTA_WEBHOOK_TOKEN={'a' * 32}")
+    (tmp_path / "archive.env").write_text("CUESTA_ARCHIVE_URL=s3://bucket/path")
+    write_deployment(HOSTS, tmp_path, 443)
+    for name in OPERATOR_FILES:
+        (tmp_path / name).unlink()
+    for directory in write_deployment(HOSTS, tmp_path, 443)[:3]:
+        for name in ("backend/settings.env", "database/archive.env"):
+            expected_files[directory / "etc/cuesta" / name] = ""  # This replaces the installed file.
+    assert read_files(tmp_path) == expected_files
 
 
 def test_each_secret_is_only_in_private_files_of_the_services_that_use_it(tmp_path):
@@ -272,8 +309,7 @@ def test_fleet_key_of_the_settings_encrypts_the_archive(tmp_path):
     installed = shutil.copytree(directory, tmp_path / "installed")
     for parent in (tmp_path, installed / "etc/cuesta/backend"):
         (parent / "settings.env").write_text(f"CUESTA_FLEET_KEY={bytes(32).hex()}")
-    for name in ("public.crt", "public.key"):
-        (tmp_path / name).touch()
+    write_key_pair(tmp_path)
     write_deployment(HOSTS, tmp_path, 443)
     archive = json.loads(archive_path.read_text())
     assert archive["recovery_key"] == str(derive_recovery_key(bytes(32)))

@@ -3,6 +3,7 @@
 import datetime
 import ipaddress
 import secrets
+import ssl
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Self
@@ -14,6 +15,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from cuesta.deploy.encryption import derive_recovery_key
+from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import load_state
 
 SECRET_BYTES = 32
@@ -21,6 +23,7 @@ SECRETS_FILE = "secrets.json"
 CERTIFICATE_VALIDITY = datetime.timedelta(days=3650)
 CLOCK_SKEW_MARGIN = datetime.timedelta(days=1)
 AUTHORITY_FILE, CERTIFICATE_FILE, PRIVATE_KEY_FILE = TLS_FILES = "authority.crt", "member.crt", "member.key"
+PUBLIC_TLS_FILES = "public.crt", "public.key"
 NODE_SERVER_NAME = "cuesta-node"  # nginx verifies a certificate against a name, never an IP address.
 BACKEND_VARIABLES = {
     f"CUESTA_{name.upper()}": name
@@ -132,6 +135,17 @@ class TlsIdentity(msgspec.Struct, frozen=True):
 
     def to_files(self) -> dict[str, str]:
         return dict(zip(TLS_FILES, msgspec.structs.astuple(self), strict=True))
+
+
+def validate_key_pair(certificate_path: Path, key_path: Path) -> None:
+    """Raise ClusterError unless OpenSSL, and therefore nginx, can load the two files."""
+    try:
+        ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(certificate_path, key_path, password="")
+    except ssl.SSLError as error:
+        raise ClusterError(
+            f"{key_path} is not the unencrypted PEM key of the first certificate in {certificate_path} "
+            f"({error.reason or 'invalid PEM'})"
+        ) from None
 
 
 def load_credentials(directory: Path, ip_addresses: Iterable[str]) -> tuple[Secrets, TlsIdentity]:

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import psutil
 
-from cuesta.deploy.credentials import TlsIdentity
+from cuesta.deploy.credentials import PUBLIC_TLS_FILES, TlsIdentity, validate_key_pair
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import read_environment, read_state, write_private_file
 from cuesta.deploy.hosts import layout
@@ -115,13 +115,20 @@ def validate_host_directory(directory: Path, root: Path) -> HostManifest:
     for name in ("CUESTA_HOST", "CUESTA_FLEET_KEY"):
         if installed[0] and rendered[0].get(name) not in [each[name] for each in installed if name in each]:
             raise ClusterError(f"{directory} belongs to another host or deployment: its {name} differs")
-    for name in ("public.crt", "public.key") if manifest.address in manifest.hosts else ():
-        if not any(rebase_path(base, CONFIG_ROOT / "nginx" / name).exists() for base in (directory, root)):
-            raise ClusterError(f"{name} is missing; add it to the output directory, and render again")
+    if manifest.address in manifest.hosts:
+        validate_key_pair(*(_find_nginx_file(name, directory, root) for name in PUBLIC_TLS_FILES))
     addresses = {entry.address for entries in psutil.net_if_addrs().values() for entry in entries}
     if manifest.address and manifest.address not in addresses:
         raise ClusterError(f"{directory} is for {manifest.address}, which is not an address of this host")
     return manifest
+
+
+def _find_nginx_file(name: str, directory: Path, root: Path) -> Path:
+    """Return the rendered file, or else the installed one, which the installation then keeps."""
+    for base in (directory, root):
+        if (path := rebase_path(base, CONFIG_ROOT / "nginx" / name)).exists():
+            return path
+    raise ClusterError(f"{name} is missing; add it to the output directory, and render again")
 
 
 def run_program(*arguments: str | Path) -> str:

@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 
 from cuesta.deploy.configuration import REPLICATED_NODE_COUNT, render_template
-from cuesta.deploy.credentials import TlsIdentity, load_credentials
+from cuesta.deploy.credentials import PUBLIC_TLS_FILES, TlsIdentity, load_credentials, validate_key_pair
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import (
     format_environment,
@@ -34,8 +34,7 @@ ARCHIVE_FILE = layout.ARCHIVE_ENVIRONMENT_PATH.name
 OPERATOR_FILES = {
     SETTINGS_FILE: "backend",
     ARCHIVE_FILE: "database",
-    "public.crt": "nginx",
-    "public.key": "nginx",
+    **dict.fromkeys(PUBLIC_TLS_FILES, "nginx"),
 }
 
 
@@ -47,6 +46,8 @@ def write_deployment(hosts: Sequence[str], output_directory: Path, https_port: i
     https_port = https_port or _read_rendered_port(output_directory)
     _validate_options(hosts, https_port)
     archive_url = _read_archive_url(output_directory / ARCHIVE_FILE)
+    if all((output_directory / name).exists() for name in PUBLIC_TLS_FILES):
+        validate_key_pair(*(output_directory / name for name in PUBLIC_TLS_FILES))
     output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     known_hosts = load_state(output_directory / HOSTS_FILE, list[str], lambda: list(hosts))
     all_hosts = list(dict.fromkeys([*known_hosts, *hosts]))
@@ -140,6 +141,21 @@ def _read_operator_file(path: Path) -> str:
     )
 
 
+def _clear_deleted_files(output_directory: Path, root: Path) -> None:
+    """Clear each copy below `root` of a file that the operator has deleted from `output_directory`.
+
+    An installation deletes nothing, because release 0.1.0 had operators write these files on the hosts. An
+    empty file therefore removes the host's variables, and the host keeps its certificate.
+    """
+    for name, account in OPERATOR_FILES.items():
+        path = layout.rebase_path(root, layout.CONFIG_ROOT / account / name)
+        if path.exists() and not (output_directory / name).exists():
+            if name in PUBLIC_TLS_FILES:
+                path.unlink()
+            else:
+                write_private_file(path, "")
+
+
 def _write_host_directory(
     output_directory: Path, deployment: Deployment, address: str | None, units: Sequence[Unit]
 ) -> Path:
@@ -168,6 +184,7 @@ def _write_host_directory(
         public_files[unit_path] = render_template("systemd.service", unit=unit, layout=layout)
         private_files |= {layout.CONFIG_ROOT / unit.account / name: text for name, text in unit.files.items()}
     root = output_directory / (address or NETWORK_SERVER_DIRECTORY)
+    _clear_deleted_files(output_directory, root)
     for host_path, content in (public_files | private_files).items():
         path = layout.rebase_path(root, host_path)
         path.parent.mkdir(parents=True, exist_ok=True)
