@@ -20,6 +20,7 @@ import pyrage
 import pytest
 import zstandard
 
+from cuesta.cli.operations import deploy_services
 from cuesta.cli.operations.deploy_services import _back_up_if_due
 from cuesta.cluster.tasks import wait_until
 from cuesta.deploy.archive import wal
@@ -27,6 +28,7 @@ from cuesta.deploy.archive.base_backups import list_base_backups, upload_base_ba
 from cuesta.deploy.archive.bootstrap import TARGET_FILE, RecoveryTarget
 from cuesta.deploy.archive.bucket import Bucket, read_archive
 from cuesta.deploy.archive.timelines import MAX_COPY_REORDERING, find_current_timeline
+from cuesta.deploy.archive.version_offsets import read_version_offset, write_version_offset
 from cuesta.deploy.archive.wal import build_archive_parameters, upload_wal_file
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import write_state
@@ -330,6 +332,25 @@ async def test_repeated_restore_skips_the_versions_of_a_lost_restored_database(
         async with host.run_server(archive_mode="off") as database:
             floors += (await database.fetch("SELECT version_floor FROM installation"))[0]
     assert floors[1] > floors[0] + VERSION_BURST
+
+
+async def test_primary_records_a_version_offset_with_one_connection_pool(
+    deployment_directory, directory, monkeypatch
+):
+    async with run_archived_host(deployment_directory, directory) as (host, database):
+        async with database.write() as connection:
+            await connection.execute("UPDATE installation SET version_offset = 7")
+        monkeypatch.setattr(deploy_services, "CHECK_INTERVAL_S", 0)
+        monkeypatch.setattr(deploy_services, "Database", open_database := Mock(wraps=Database))
+
+        def write_offset_and_stop(*arguments):
+            write_version_offset(*arguments)
+            raise StopAsyncIteration
+
+        monkeypatch.setattr(deploy_services, "write_version_offset", write_offset_and_stop)
+        with pytest.raises(StopAsyncIteration):
+            await deploy_services._record_restores(host.archive, host.superuser_url)
+    assert (read_version_offset(host.bucket), open_database.call_count) == (7, 1)
 
 
 async def test_gap_in_the_wal_ends_a_restore_only_with_consent(deployment_directory, directory):

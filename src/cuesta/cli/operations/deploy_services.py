@@ -4,8 +4,8 @@ import asyncio
 import os
 import sys
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
 from pathlib import Path
 
 import structlog
@@ -132,8 +132,8 @@ async def _encrypt_archive(archive: Archive, superuser_url: str) -> None:
     """Encrypt the archive once the database is migrated, when no host writes plain objects."""
     while True:
         try:
-            await _wait_until_migrated_primary(superuser_url, BACKUP_RETRY_DELAY_S)
-            await asyncio.to_thread(Bucket(archive).encrypt_plain_objects)
+            async with _open_migrated_primary(superuser_url, BACKUP_RETRY_DELAY_S):
+                await asyncio.to_thread(Bucket(archive).encrypt_plain_objects)
         except (StoreUnavailableError, ClusterError) as error:
             logger.error("archive_encryption_failed", reason=str(error))
         else:
@@ -145,8 +145,7 @@ async def _record_restores(archive: Archive, superuser_url: str) -> None:
     recorded_offset = 0
     while True:
         try:
-            await _wait_until_migrated_primary(superuser_url, CHECK_INTERVAL_S)
-            async with _open_database(superuser_url) as database:
+            async with _open_migrated_primary(superuser_url, CHECK_INTERVAL_S) as database:
                 offset = await fetch_version_offset(database)
             if offset > recorded_offset:
                 await asyncio.to_thread(write_version_offset, Bucket(archive), offset)
@@ -155,13 +154,15 @@ async def _record_restores(archive: Archive, superuser_url: str) -> None:
             logger.warning("restore_not_recorded", reason=str(error))
 
 
-async def _wait_until_migrated_primary(superuser_url: str, interval_s: float) -> None:
-    """Return when this host is the primary and its schema is current. `interval_s` precedes each check."""
+@asynccontextmanager
+async def _open_migrated_primary(superuser_url: str, interval_s: float) -> AsyncIterator[Database]:
+    """Wait until this host is the primary and its schema is current. `interval_s` precedes each check."""
     while True:
         await asyncio.sleep(interval_s)
         if await query_value(superuser_url, _IS_PRIMARY):
             async with _open_database(superuser_url) as database:
                 if await is_schema_current(database):
+                    yield database
                     return
 
 
