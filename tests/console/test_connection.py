@@ -187,3 +187,43 @@ def test_move_is_repeated_after_a_stale_attempt(ranch, desktop):
     start_move(desktop, "cows", "River")
     send_move(desktop)
     assert len(ranch.list_items("edits")) == 1
+
+
+@pytest.mark.parametrize(
+    "replacement",
+    [
+        *({"status": status, "body": "<html>proxy</html>"} for status in (401, 403, 409)),
+        {"status": 200, "body": ""},
+        {
+            "status": 400,
+            "content_type": "application/problem+json",
+            "json": {"status": 400, "title": "Blocked"},
+        },
+    ],
+)
+def test_move_is_repeated_after_a_proxy_replaces_its_response(ranch, desktop, replacement):
+    def replace_response(route):
+        assert route.fetch().status == 201
+        route.fulfill(**replacement)
+
+    ranch.sign_in(desktop)
+    desktop.route("**/edits?expected_changes=*", replace_response, times=1)
+    start_move(desktop, "cows", "River")
+    send_move(desktop)
+    assert len(ranch.list_items("edits")) == 1
+
+
+def test_move_behind_a_refusing_proxy_has_an_unknown_outcome(ranch, desktop):
+    def replace_response(route):
+        route.fetch()
+        route.fulfill(status=403, body="<html>proxy</html>")
+
+    ranch.sign_in(desktop)
+    desktop.route("**/edits?expected_changes=*", replace_response)
+    start_move(desktop, "cows", "River")
+    click_button(desktop, "Review move")
+    with desktop.expect_response("**/edits?expected_changes=*"):
+        click_button(desktop, "Send to")
+    click_button(desktop, "Stop")
+    expect(desktop.get_by_text("may or may not have been saved")).to_be_visible()
+    assert len(ranch.list_items("edits")) == 1

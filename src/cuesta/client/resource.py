@@ -57,11 +57,11 @@ class Resource:
         content = None if body is None else body.model_dump_json(exclude_unset=True).encode()
         query |= self.write_query
         request = Request(method, self.path, _encode_query(query), content, idempotency_key=idempotency_key)
-        return response_type.model_validate_json(await self.transport.send_request(request))
+        return await self._send_write(request, response_type)
 
     async def upload(self, content: bytes, response_type: type[ResponseT], **query: object) -> ResponseT:
         request = Request("POST", self.path, _encode_query(query), content, "application/octet-stream")
-        return response_type.model_validate_json(await self.transport.send_request(request))
+        return await self._send_write(request, response_type)
 
     async def delete_with_warnings(self, idempotency_key: str | None) -> AssessedResult:
         """The response has no body if there are no warnings."""
@@ -72,6 +72,10 @@ class Resource:
 
     async def delete(self) -> None:
         await self.transport.send_request(Request("DELETE", self.path))
+
+    async def _send_write(self, request: Request, response_type: type[ResponseT]) -> ResponseT:
+        content = await self.transport.send_request(replace(request, response_type=response_type))
+        return response_type.model_validate_json(content)
 
 
 def _encode_query(query: Mapping[str, object]) -> dict[str, str | list[str]]:

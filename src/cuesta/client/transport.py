@@ -3,7 +3,8 @@
 Every write carries an ``Idempotency-Key``, so it can be repeated safely. A request that ends without a
 definite answer (no connection, a timeout, 502, 503, 504 or a proxy's own error) is repeated on the next base
 URL until the server answers or ``RetryPolicy.timeout_s`` elapses. After a proxy's own refusal it is repeated
-until the proxy of every base URL has refused it.
+until the proxy of every base URL has refused it. Such a refusal can replace the response to a saved write,
+so it leaves the write's outcome unknown.
 """
 
 import asyncio
@@ -12,6 +13,7 @@ import sys
 import time
 import traceback
 import uuid
+from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -24,7 +26,7 @@ from pyreqwest.client import ClientBuilder
 from pyreqwest.exceptions import RequestError
 from pyreqwest.http import Url
 
-from cuesta.schema.base import Problem
+from cuesta.schema.base import Problem, ResponseModel
 
 _INDEFINITE_STATUSES = {
     None,
@@ -42,6 +44,8 @@ _RECORDED_REFUSAL_STATUSES = {
 _RECORDED_REFUSAL_CODES = {"queue_full", "too_many_edits"}
 _NO_API_RESPONSE = "no_api_response"
 _INVALID_BODY = "the response is truncated, or not an answer of the API"
+# Repeating a write that a proxy has refused can still get the API's answer.
+_MAX_WRITE_REJECTIONS_PER_URL = 3
 _INITIAL_BACKOFF_S = 0.1
 _MAX_BACKOFF_DOUBLINGS = 5
 # A partitioned host drops packets silently; fail over long before the request timeout.
@@ -73,6 +77,12 @@ class Request:
     content_type: str = "application/json"
     idempotency_key: str | None = None
     expects_json: bool = False  # The response to a write is JSON or 204 in any case.
+    response_type: type[ResponseModel] | None = None  # A 2xx response of another type is not the API's.
+
+    @property
+    def is_saving(self) -> bool:
+        is_computation = self.method == "POST" and self.path.endswith("/strips")
+        return self.method != "GET" and self.query.get("dry_run") != "true" and not is_computation
 
 
 @dataclass(frozen=True, slots=True)
@@ -107,7 +117,9 @@ class Attempt:
 
     @property
     def is_refusal(self) -> bool:
-        return HTTPStatus.MULTIPLE_CHOICES <= (self.status or 0) < HTTPStatus.INTERNAL_SERVER_ERROR
+        """Return whether this attempt is known to have saved nothing."""
+        has_refusal_status = (self.status or 0) >= HTTPStatus.MULTIPLE_CHOICES and not self.is_server_error
+        return has_refusal_status and (self.is_api_problem or not self.request.is_saving)
 
     @property
     def is_api_problem(self) -> bool:
@@ -130,13 +142,12 @@ class Attempt:
 
     def parse_problem(self) -> Problem:
         """Return the response's problem details, or equivalent ones if the API did not produce it."""
-        try:
-            return Problem.model_validate_json(self.body)
-        except ValidationError:
-            detail = f"{self.base_url}: {self.error or f'HTTP status {self.status}'}"
-            return Problem(
-                title="Request failed", status=self.status or 0, detail=detail, code=_NO_API_RESPONSE
-            )
+        with suppress(ValidationError):
+            problem = Problem.model_validate_json(self.body)
+            if (problem.type, problem.status) == ("about:blank", self.status):
+                return problem
+        detail = f"{self.base_url}: {self.error or f'HTTP status {self.status}'}"
+        return Problem(title="Request failed", status=self.status or 0, detail=detail, code=_NO_API_RESPONSE)
 
 
 class InvalidArgumentError(ValueError):
@@ -198,7 +209,8 @@ class Transport:
         attempt_count = 0
         may_be_saved = False
         is_unsent = True
-        usable_urls = set(self._base_urls)
+        rejection_counts: Counter[str] = Counter()
+        max_rejection_count = _MAX_WRITE_REJECTIONS_PER_URL if request.is_saving else 1
         timeout_s = self._retry.attempt_timeout_s
         if len(self._base_urls) > 1 and self._retry.failover_timeout_s < self._retry.timeout_s:
             timeout_s = min(timeout_s, self._retry.failover_timeout_s)
@@ -219,8 +231,8 @@ class Transport:
             if attempt.status == HTTPStatus.TOO_MANY_REQUESTS:
                 is_repeatable = may_be_saved or self._retry.wait_for_queue or attempt.is_proxy_rejection
             elif attempt.is_proxy_rejection:
-                usable_urls.discard(attempt.base_url)
-                is_repeatable = bool(usable_urls)
+                rejection_counts[attempt.base_url] += 1
+                is_repeatable = any(rejection_counts[url] < max_rejection_count for url in self._base_urls)
             else:
                 is_repeatable = attempt.is_indefinite
             remaining_s = deadline - time.monotonic()
@@ -306,11 +318,13 @@ def _find_body_error(attempt: Attempt, content_type: str | None, file_size: str 
     if file_size and file_size.isdecimal() and len(attempt.body) < int(file_size):
         return _INVALID_BODY
     expects_json = request.expects_json or request.method != "GET" or "json" in content_type
-    if expects_json and attempt.status != HTTPStatus.NO_CONTENT:
-        try:
+    try:
+        if request.response_type:
+            request.response_type.model_validate_json(attempt.body)
+        elif expects_json and attempt.status != HTTPStatus.NO_CONTENT:
             msgspec.json.decode(attempt.body, type=msgspec.Raw)
-        except msgspec.DecodeError:
-            return _INVALID_BODY
+    except (ValidationError, msgspec.DecodeError):
+        return _INVALID_BODY
     return None
 
 

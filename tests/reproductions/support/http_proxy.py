@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import json
 import socket
 import threading
 import time
@@ -17,7 +18,7 @@ class ProxyHandler(BaseHTTPRequestHandler):
 
     An action is "forward", "drop_request", "drop_response", "truncate_response", "throttle_response" or the
     replacement (status, headers, is_forwarded), with which the upstream gets the request only if
-    `is_forwarded` is true.
+    `is_forwarded` is true. A replacement's body is a web page, or else its optional fourth item as JSON.
     """
 
     protocol_version = "HTTP/1.1"
@@ -46,6 +47,8 @@ class ProxyHandler(BaseHTTPRequestHandler):
             headers = [
                 (name, value) for name, value in response.getheaders() if name.lower() in FORWARDED_HEADERS
             ]
+        elif action[3:]:
+            status, content, headers = action[0], json.dumps(action[3]).encode(), action[1].items()
         else:
             status, content, headers = (
                 action[0],

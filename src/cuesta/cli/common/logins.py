@@ -87,6 +87,14 @@ def list_fallback_logins(login: Login, ranch_id: str | None) -> list[Login]:
     ]
 
 
+def describe_other_ranches(login: Login) -> str | None:
+    """Return how to select a saved ranch other than the default of ``login``, if there is one."""
+    ranch_ids = {ranch_id for each in load_logins() for ranch_id in (each.ranch_id, *each.other_ranch_ids)}
+    if not (other_ids := sorted(filter(None, ranch_ids - {login.ranch_id}))):
+        return None
+    return f"for {' or '.join(other_ids)}, pass --ranch or first run `cuesta login --ranch ID`"
+
+
 def save_login(login: Login) -> None:
     """Only a new token replaces others. An invitation's is first saved without a key, and covers none."""
     others = load_logins()

@@ -16,7 +16,13 @@ from msgspec import DecodeError
 from pydantic import ValidationError
 
 from cuesta.cli.common.errors import EXIT_BAD_INPUT, EXIT_FAILURE, CommandError
-from cuesta.cli.common.logins import Login, find_login, list_fallback_logins, read_cluster_login
+from cuesta.cli.common.logins import (
+    Login,
+    describe_other_ranches,
+    find_login,
+    list_fallback_logins,
+    read_cluster_login,
+)
 from cuesta.cli.common.output import JsonOption, print_json, print_table, print_warning
 from cuesta.cli.common.signatures import set_signature
 from cuesta.cli.common.time_zones import RanchTimeZone
@@ -152,7 +158,7 @@ def api_command(function: Callable[..., Awaitable[None]]) -> Callable[..., None]
         except ApiError as error:
             raise _convert_refusal(error) from None
         except UnavailableError as error:
-            outcome = " The change may have been saved." if _is_saving(error.attempt.request) else ""
+            outcome = " The change may have been saved." if error.attempt.request.is_saving else ""
             raise CommandError(f"the API is unavailable ({error}).{outcome}", EXIT_FAILURE) from None
         except ValidationError as error:
             raise CommandError(summarize_errors(convert_validation_errors(error.errors()))) from None
@@ -165,21 +171,31 @@ def api_command(function: Callable[..., Awaitable[None]]) -> Callable[..., None]
 async def _try_sessions(sessions: Iterator[Session], function: Callable[[Session], Awaitable[None]]) -> None:
     """Call `function` with each session, until the server accepts its token and role."""
     session = next(sessions)
+    unknown_outcome: UnavailableError | None = None
     while True:
         try:
             async with session.client:
                 return await function(session)
-        except ClientError as error:
+        except (ClientError, ValidationError) as error:
             if session.saved_requests:
-                message = f"the change was saved, but a later request of this command failed ({error})."
+                cause = (
+                    error if isinstance(error, ClientError) else "the response is not an answer of the API"
+                )
+                message = f"the change was saved, but a later request of this command failed ({cause})."
                 raise CommandError(message, EXIT_FAILURE) from None
-            is_denied = isinstance(error, ApiError) and error.problem.status in _DENIAL_STATUSES
+            if not isinstance(error, ClientError):
+                raise
             request = error.attempt.request
+            if isinstance(error, UnavailableError):
+                unknown_outcome = error
             # Only an emergency justifies acting as another person.
             is_release = request.method == "POST" and request.path.endswith("/release")
+            # Only a release is safe to send again with another key while its outcome is unknown.
+            is_repeatable = isinstance(error, ApiError) or (is_release and error.attempt.is_api_problem)
+            is_denied = is_repeatable and error.problem.status in _DENIAL_STATUSES
             usable = (each for each in sessions if is_release or each.login.shares_person(session.login))
             if not is_denied or (next_session := next(usable, None)) is None:
-                raise
+                raise unknown_outcome or error from None
             name = next_session.login.person_name
             print_warning(f"{error}; trying an earlier saved login" + (f" of {name}" if name else ""))
             session = next_session
@@ -207,11 +223,16 @@ def _create_sessions(
     login = _resolve_login(url, token, data_directory, selected_ranch_id)
     is_saved = url is None and data_directory is None
     fallbacks = list_fallback_logins(login, selected_ranch_id or login.ranch_id) if is_saved else []
+    # The latest login selects the ranch, and can be for a practice cluster or a neighbour.
+    ranch_hint = describe_other_ranches(login) if is_saved and selected_ranch_id is None else None
     reported_causes: set[str] = set()
     saved_requests: list[Request] = []
 
     def observe_attempt(attempt: Attempt) -> None:
-        if attempt.is_successful and _is_saving(attempt.request):
+        if attempt.is_successful and attempt.request.is_saving:
+            is_for_default = f"{attempt.request.path}/".startswith(f"/v1/ranches/{login.ranch_id}/")
+            if ranch_hint and is_for_default and not saved_requests:
+                print_warning(f"this changed ranch {login.ranch_id} at {attempt.base_url}; {ranch_hint}")
             saved_requests.append(attempt.request)
         if attempt.is_indefinite and (cause := attempt.parse_problem().detail) not in reported_causes:
             reported_causes.add(cause)
@@ -219,13 +240,12 @@ def _create_sessions(
 
     retry = RetryPolicy(timeout_s=retry_timeout_s)
     for each in (login, *fallbacks):
-        client = CuestaClient(each.resolve_urls(), each.token, retry=retry, on_attempt=observe_attempt)
+        try:
+            urls = each.resolve_urls()
+        except CommandError as error:
+            raise CommandError(f"{error}; {ranch_hint}" if ranch_hint else str(error)) from None
+        client = CuestaClient(urls, each.token, retry=retry, on_attempt=observe_attempt)
         yield Session(client, each, selected_ranch_id, login.ranch_id, as_json, saved_requests)
-
-
-def _is_saving(request: Request) -> bool:
-    is_computation = request.method == "POST" and request.path.endswith("/strips")
-    return request.method != "GET" and request.query.get("dry_run") != "true" and not is_computation
 
 
 def _resolve_login(

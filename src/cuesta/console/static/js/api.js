@@ -3,7 +3,8 @@
 const PAGE_SIZE = 10_000;
 const REQUEST_TIMEOUT_MS = 15_000;
 const UPLOAD_TIMEOUT_MS = 180_000;
-const NO_API_RESPONSE = "server_unavailable";
+// A proxy's own response, even a 4xx, says nothing about the request or its token.
+const PROXY_PROBLEM = { status: 502, code: "server_unavailable" };
 
 export class ApiError extends Error {
   /** `problem` is the response's problem details. Its `status` is 0 if no response arrived. */
@@ -13,13 +14,13 @@ export class ApiError extends Error {
   }
 
   get isTransient() {
-    return [0, 502, 503, 504].includes(this.status) || (this.status >= 500 && this.code === NO_API_RESPONSE);
+    return [0, 502, 503, 504].includes(this.status);
   }
 
   /** Every other refusal precedes the lookup of the idempotency key. */
   get refusesEarlierAttempts() {
     if (["queue_full", "too_many_edits"].includes(this.code)) return true;
-    return [404, 409, 413, 422].includes(this.status) && this.code !== NO_API_RESPONSE;
+    return [404, 409, 413, 422].includes(this.status);
   }
 }
 
@@ -80,9 +81,8 @@ export class ApiClient {
     setTimeout(() => URL.revokeObjectURL(href), REQUEST_TIMEOUT_MS);
   }
 
-  async #requestJson(method, path, options) {
-    const text = await this.#request(method, path, options, (response) => response.text());
-    return text ? JSON.parse(text) : null;
+  #requestJson(method, path, options) {
+    return this.#request(method, path, options, (response) => response.json());
   }
 
   async #request(method, path, { query = {}, body, headers, signal, timeoutMs }, readBody) {
@@ -103,6 +103,7 @@ export class ApiClient {
       cache: "no-store",
       signal: AbortSignal.any(signals),
     }).catch(throwNetworkError);
+    if (response.status === 204) return null;
     if (response.ok) return readBody(timeout.watchResponse(response)).catch(throwNetworkError);
     const error = await parseProblem(response).catch(throwNetworkError);
     if (error.status === 401) this.#credentials.onUnauthorized?.(error);
@@ -143,6 +144,8 @@ function throwNetworkError() {
 async function parseProblem(response) {
   const { status, headers } = response;
   const isProblem = headers.get("Content-Type")?.startsWith("application/problem+json");
-  const problem = isProblem ? await response.json() : { status, code: NO_API_RESPONSE };
-  return new ApiError(problem, Number(headers.get("Retry-After")) || null);
+  const problem = isProblem ? await response.json() : {};
+  const isFromApi =
+    (problem.type ?? "about:blank") === "about:blank" && problem.status === status && typeof problem.code === "string";
+  return new ApiError(isFromApi ? problem : PROXY_PROBLEM, Number(headers.get("Retry-After")) || null);
 }
