@@ -80,11 +80,11 @@ READING_VERBS |= {"gateways", "ranches", "dawn", "find", "nodes"}
 # A forecast and a test message change no ranch, and poll for their results. `name-gateways` sends the
 # request of `cooperative set-gateway` for every unnamed gateway of the shared server.
 OMITTED_COMMANDS = {"forecast", "notifications test", "network-server name-gateways"}
-# Each has the proxy's action, the retry timeout, and the exit status if nothing was saved.
+# Each has the proxy's action, the retry timeout, and the exit status if no change was sent.
 LASTING_FAULTS = [
     ((500, {}, True), 0, 1),
     ("truncate_response", 0.05, 1),
-    ((404, {}, False), 0, 2),
+    ((403, {}, True), 0, 2),
 ]
 
 
@@ -182,9 +182,35 @@ async def test_command_states_its_outcome(run_behind_proxy, name):
                 assert ("may have been saved" in outcome.errors) == outcome.is_saved, (action, outcome)
 
 
+@pytest.mark.parametrize("is_forwarded", [False, True])
+@pytest.mark.parametrize(
+    ("status", "body"),
+    [
+        *((status, []) for status in (302, 400, 401, 404, 409, 413, 422, 429)),
+        (200, [{"message": "ok"}]),
+        (403, [{"type": "urn:proxy:blocked", "title": "", "status": 403, "detail": "", "code": "forbidden"}]),
+    ],
+)
+async def test_a_proxys_own_response_never_decides_a_change(run_behind_proxy, status, body, is_forwarded):
+    """The command gets the same responses whether or not the proxy has forwarded the change."""
+    action = (status, {"Content-Type": "application/problem+json"} if body else {}, is_forwarded, *body)
+    outcome = await run_behind_proxy("release start", 0, lambda _: action)
+    assert (outcome.exit_status, outcome.is_saved) == (1, is_forwarded), outcome
+    assert "may have been saved" in outcome.errors
+    outcome = await run_behind_proxy("release start", 90, lambda index: "forward" if index else action)
+    assert (outcome.exit_status, outcome.is_saved) == (0, True), outcome
+
+
+async def test_foreign_json_after_a_saved_change_is_not_reported_as_invalid_input(run_behind_proxy):
+    outcome = await run_behind_proxy(
+        "release start", 0, lambda index: (200, {}, True, {}) if index else "forward"
+    )
+    assert (outcome.exit_status, "the change was saved" in outcome.errors) == (1, True), outcome
+
+
 async def test_acceptance_of_an_invitation_states_its_outcome(server, ranch, run_command):
-    async def accept_invitation(first_action, exit_status):
-        actions = iter([first_action])
+    async def accept_invitation(actions, exit_status):
+        actions = iter(actions)
         code = (
             await server.send_request("POST", f"/v1/ranches/{ranch.id}/invitations", {"name": "Bea"})
         ).json["code"]
@@ -195,9 +221,13 @@ async def test_acceptance_of_an_invitation_states_its_outcome(server, ranch, run
             proxy.shutdown()
         return " ".join(output.split())
 
-    assert "as Bea" in await accept_invitation("drop_response", 0)
-    assert "may have been used" in await accept_invitation((200, {}, True), 1)
-    assert "may have been used" not in await accept_invitation((404, {}, False), 2)
+    assert "as Bea" in await accept_invitation(["drop_response"], 0)
+    for status in (200, 404):
+        assert "as Bea" in await accept_invitation([(status, {}, True)], 0)
+        assert "may have been used" in await accept_invitation(itertools.repeat((status, {}, True)), 1)
+    assert "was accepted" in await accept_invitation(["forward", (404, {}, True)], 1)
+    refusal = {"title": "", "status": 401, "detail": "", "code": "unauthorized"}
+    assert "may have been used" not in await accept_invitation([(401, {}, False, refusal)], 2)
 
 
 async def test_wait_for_a_test_message_ends(ranch, run_command, monkeypatch):

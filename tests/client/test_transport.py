@@ -239,10 +239,12 @@ async def test_a_write_is_repeated_after_a_proxys_own_error(responses):
     "responses",
     [
         [build_response(500)],
-        [build_proxy_response(200)],
+        [build_proxy_response(200)] * 3,
+        [build_proxy_response(403)] * 3,
+        [build_proxy_response(403), build_response(403)],
         [DISCONNECT, build_response(403)],
-        [DISCONNECT, build_proxy_response(404)],
-        [DISCONNECT, build_proxy_response(302)],
+        [DISCONNECT, *[build_proxy_response(404)] * 3],
+        [DISCONNECT, *[build_proxy_response(302)] * 3],
     ],
 )
 async def test_a_write_that_may_be_saved_is_reported_as_neither_saved_nor_refused(responses):
@@ -293,14 +295,18 @@ async def test_a_proxys_own_response_moves_a_write_to_the_next_url(status):
     assert [attempt.status for attempt in attempts] == [status, 503, status, 200]
 
 
-async def test_a_request_that_the_proxy_of_every_url_refuses_fails_at_once():
+async def test_a_request_that_the_proxy_of_every_url_refuses_fails_before_the_timeout():
     async with (
-        serve_responses(build_proxy_response(404)) as (first_url, first_heads),
-        serve_responses(build_proxy_response(404)) as (second_url, second_heads),
+        serve_responses(*[build_proxy_response(404)] * 4) as (first_url, first_heads),
+        serve_responses(*[build_proxy_response(404)] * 4) as (second_url, second_heads),
+        CuestaClient([first_url, second_url], "token") as client,
     ):
         with pytest.raises(ApiError, match="404"):
+            await client.get_identity()
+        assert len(first_heads) == len(second_heads) == 1
+        with pytest.raises(UnavailableError, match="404"):
             await send_write([first_url, second_url])
-    assert len(first_heads) == len(second_heads) == 1
+    assert len(first_heads) == len(second_heads) == 4
 
 
 async def test_a_write_is_repeated_after_a_proxys_rate_limit():
