@@ -107,7 +107,13 @@ def test_a_review_covers_a_risk_that_has_disappeared_for_one_herd(herd_count):
     assert (is_reviewed(fewer, more), is_reviewed(more, fewer)) == (True, False)
 
 
-@pytest.mark.parametrize(("ended_count", "new_count"), [(0, 0), (398, 0), (0, 1), (1, 1), (398, 1), (900, 1)])
+@pytest.mark.parametrize(
+    ("ended_count", "new_count"),
+    [
+        *[(0, 0), (398, 0), (0, 1), (1, 1), (398, 1), (900, 1)],
+        pytest.param(399, 0, marks=pytest.mark.xfail(strict=True, reason="a known issue in README.md")),
+    ],
+)
 def test_a_review_of_a_thousand_risks_covers_ended_risks_but_no_new_one(ended_count, new_count):
     def compute_digest(indexes):
         findings = [Finding(Risk("keeps_fence", "caution"), f"herd-{index}", None) for index in indexes]
