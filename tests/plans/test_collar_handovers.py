@@ -14,7 +14,7 @@ from cuesta.schema.proof import Statement
 from cuesta.storage.collars.claims import record_claims
 from cuesta.storage.plans.holdings import fetch_holdings
 from cuesta.storage.ranches.transactions import read_ranch
-from tests.reproductions.support.violations import IS_CONTROL, ViolationError, mark_open_bug
+from tests.reproductions.support.violations import assert_no_violations, mark_open_bug
 from tests.support.api import FLEET_KEY, HERD_ID
 from tests.support.live_herd import CENTERS, FENCES, create_live_herd
 from tests.support.shapes import make_polygon, make_rectangle
@@ -339,8 +339,9 @@ async def test_released_firmware_gets_a_handover_if_a_receipt_follows_a_cancelle
         assert herd.list_enforced()[0] == "B+West+A"
 
 
-@mark_open_bug()
-async def test_released_firmware_gets_a_handover_two_moves_after_such_a_late_receipt(server):
+@pytest.mark.parametrize("is_stored", [False, True])
+async def test_released_firmware_gets_a_handover_two_moves_after_such_a_late_receipt(server, is_stored):
+    """If `is_stored`, the collar activates West and Beyond without a report, so West is never confirmed."""
     async with create_live_herd(server, REFERENCE_CAPABILITIES) as herd:
         collars = herd.collars[:1]
         herd.move_animals(None)
@@ -348,13 +349,48 @@ async def test_released_firmware_gets_a_handover_two_moves_after_such_a_late_rec
         await herd.farmer.send("PUT", "/paddocks/Beyond", beyond)
         await herd.farmer.move("C", day=1)
         await herd.deliver(collars, round_count=6)
-        await herd.farmer.move("West", scheduled_moves="cancel")
-        await herd.deliver(collars, round_count=1)
-        herd.farmer.set_day(0.5 if IS_CONTROL else 2)
-        for paddock in ("Beyond", "B"):
+        await herd.farmer.move("West", day=0.1 if is_stored else None, scheduled_moves="cancel")
+        if is_stored:
+            await herd.farmer.move("Beyond", day=0.2)
+        await herd.deliver(collars, round_count=6 if is_stored else 1)
+        herd.farmer.set_day(2)
+        for paddock in ("B",) if is_stored else ("Beyond", "B"):
             await herd.deliver(collars, round_count=6)
             warnings = (await herd.farmer.move(paddock))["warnings"]
         assert "unfenced_walk" in [each["code"] for each in warnings]
         await herd.deliver(collars, round_count=6)
-    if not collars[0].flash.open_fences:
-        raise ViolationError("the collar has no open fence, expected a handover from A")
+    assert [each.fence for each in collars[0].flash.open_fences[2:]] == [FENCES["A"]]
+
+
+@pytest.mark.parametrize("is_activated", [True, pytest.param(False, marks=mark_open_bug())])
+async def test_released_firmware_gets_a_handover_whether_or_not_a_replaced_move_activated(
+    server, is_activated
+):
+    """Both histories have the same reports. Target joins only A and North, of which each has one open.
+
+    If `is_activated`, the animal leaves A and North activates before its replacement arrives.
+    """
+    async with create_live_herd(server, REFERENCE_CAPABILITIES) as herd:
+        [collar] = collars = herd.collars[:1]
+        herd.move_animals(None)
+        bounds = {"North": (-300, 400, 0, 800), "Beyond": (-600, 0, -300, 400), "Target": (0, 400, 300, 800)}
+        for name, each in bounds.items():
+            paddock = {"name": name, "geometry": make_polygon(make_rectangle(*each))}
+            await herd.farmer.send("PUT", f"/paddocks/{name}", paddock)
+        for name, day in [("West", None), ("North", 1)]:
+            await herd.farmer.move(name, day=day)
+            await herd.deliver(collars, round_count=6)
+        await herd.farmer.move("Beyond", scheduled_moves="cancel")
+        payload = await herd.send_uplink(collar)
+        if is_activated:
+            herd.move_animals("West")
+            herd.take_fixes(collar)
+            herd.move_animals(None)
+            herd.farmer.set_day(1.5)
+        collar.receive_downlink(payload, herd.ranch.now)
+        herd.farmer.set_day(2)
+        await herd.deliver(collars, round_count=6)
+        assert len(collar.flash.open_fences) == 2
+        assert "unfenced_walk" in [each["code"] for each in (await herd.farmer.move("Target"))["warnings"]]
+        await herd.deliver(collars, round_count=6)
+    assert_no_violations([] if collar.flash.open_fences else ["the collar has no handover into Target"])

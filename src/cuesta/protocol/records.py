@@ -55,8 +55,9 @@ class CollarRecord(Struct, frozen=True, gc=False):
     restored_version: int = 0
     # The collar had these of `held_fences` only as stored moves, and replaced those before their time.
     unactivated_fences: tuple[Fence, ...] = ()
-    # This is the fingerprint of the fence from which the confirmed version hands over, if it names only one.
-    confirmed_predecessor: int | None = None
+    # Each pair is an activated fence and the fingerprint of its only predecessor, the latest first. It omits
+    # the fences whose handover is known to have ended before the confirmed version.
+    confirmed_predecessors: tuple[tuple[Fence, int], ...] = ()
     # Higher versions are from after the latest restore, so no report that it has lost can name them.
     version_floor: int = MAX_VERSION
 

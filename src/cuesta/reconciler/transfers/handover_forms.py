@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 from cuesta.domain.schedules import is_due
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.handover import MAX_OPEN_FENCE_COUNT
+from cuesta.protocol.records import CollarRecord
 from cuesta.protocol.report import TransferState
 from cuesta.reconciler.collars.state import CollarState
 
@@ -120,6 +121,12 @@ def _may_have_open_fences(collar: CollarState) -> bool:
     return not collar.status or bool(collar.status.handover) or collar.is_status_outdated
 
 
+def _list_accepted_predecessor(record: CollarRecord, fence: Fence | None) -> list[Fence]:
+    """List the predecessor in the receipt of `fence`. It is open if any fence from before `fence` is."""
+    fingerprint = next((origin for each, origin in record.confirmed_predecessors if each == fence), None)
+    return [each for each in record.held_fences if each.fingerprint == fingerprint]
+
+
 def _iterate_origins(
     collar: CollarState, move: Assignment, preceding_moves: Sequence[Assignment]
 ) -> Iterator[Fence | None]:
@@ -138,9 +145,10 @@ def _iterate_origins(
         inactive_fences = {*record.unactivated_fences, *(each.fence for each in inactive)}
         former = [fence for fence in passed if fence in record.held_fences]
         former += filter(None, [record.confirmed_fence, *passed])
-        former += (each for each in record.held_fences if each.fingerprint == record.confirmed_predecessor)
+        former += _list_accepted_predecessor(record, record.confirmed_fence)
         # A fence with a receipt can also be that of a stored move which has never been active.
-        former += sorted(record.held_fences, key=inactive_fences.__contains__)
+        for fence in sorted(record.held_fences, key=inactive_fences.__contains__):
+            former += [fence, *_list_accepted_predecessor(record, fence)]
         position = collar.observation.position
         # A small report has no position, so the latest one can be from a fence that has closed since.
         if position and (collar.observation.position_at or 0) >= record.confirmed_at:

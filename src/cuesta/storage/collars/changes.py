@@ -6,7 +6,7 @@ notification.
 """
 
 from bisect import bisect_right
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from functools import cache
 from math import inf
@@ -19,6 +19,7 @@ from cuesta.domain.schedules import MOVE_HORIZON
 from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.fence import MAX_VERSION, Assignment, Fence
 from cuesta.protocol.group_records import RanchGroups
+from cuesta.protocol.handover import MAX_OPEN_FENCE_COUNT
 from cuesta.protocol.records import CollarRecord
 from cuesta.protocol.report import Containment
 from cuesta.storage.collars.collar_states import (
@@ -46,10 +47,15 @@ _SELECT_COLLARS = f"""
         held_versions[:CASE WHEN capabilities IS NULL THEN 8 ELSE 255 END], capabilities,
         (SELECT ranch_id = $1 FROM receipts r
             WHERE r.dev_eui = c.dev_eui AND version = confirmed_version LIMIT 1) AS is_confirmed_here,
-        CASE WHEN desired_version > confirmed_version AND cardinality(held_versions) > 2 THEN (
-            SELECT previous_fingerprint FROM receipts r
-            WHERE r.dev_eui = c.dev_eui AND version = confirmed_version AND kind = 'confirmed'
-        ) END AS previous_fingerprint,
+        CASE WHEN desired_version > confirmed_version AND cardinality(held_versions) > 2 THEN ARRAY(
+            SELECT (version, kind, previous_fingerprint) FROM receipts r
+            WHERE r.dev_eui = c.dev_eui AND r.ranch_id = $1 AND version <= confirmed_version
+                AND version >= least(
+                    confirmed_version,
+                    CASE WHEN capabilities IS NOT NULL THEN coalesce(settled_version, 0) + 1 END
+                )
+            ORDER BY version DESC LIMIT {2 * MAX_OPEN_FENCE_COUNT}
+        ) END AS previous_fingerprints,
         greatest(confirmed_version, stored_version, 1) <= (SELECT version_floor FROM installation)
             AS may_be_ahead_of_backup, (SELECT version_floor FROM installation),
         {RELEASE_VERSION} AS release_version,
@@ -199,11 +205,15 @@ async def _build_records(
         assignment = assignments.get(row["confirmed_version"])
         return assignment.fence if assignment and row["is_confirmed_here"] else None
 
-    def get_confirmed_predecessor(row: Record) -> int | None:
-        assignment = assignments.get(row["confirmed_version"])
-        if not (assignment and row["is_confirmed_here"]):
-            return None
-        return row["previous_fingerprint"] if assignment.predecessor_set else assignment.previous_fingerprint
+    def iterate_confirmed_predecessors(row: Record) -> Iterator[tuple[Fence, int]]:
+        """A stored move counts if the next one names it. Had it not been active, no fence would be open."""
+        fingerprint = None
+        for version, kind, named_fingerprint in row["previous_fingerprints"] or ():
+            move = assignments.get(version)
+            if move and (kind == "confirmed" or move.fence.fingerprint == fingerprint):
+                fingerprint = named_fingerprint if move.predecessor_set else move.previous_fingerprint
+                if fingerprint is not None:
+                    yield move.fence, fingerprint
 
     return [
         CollarRecord(
@@ -222,7 +232,7 @@ async def _build_records(
             capabilities=row["capabilities"] and Capabilities.from_int(row["capabilities"]),
             may_be_ahead_of_backup=row["may_be_ahead_of_backup"],
             confirmed_fence=get_confirmed_fence(row),
-            confirmed_predecessor=get_confirmed_predecessor(row) if held else None,
+            confirmed_predecessors=tuple(iterate_confirmed_predecessors(row)),
             has_wrong_clock=row["has_wrong_clock"],
             has_valid_time=row["has_valid_time"] is not False,
             reported_version=row["reported_version"] or 0,
