@@ -2,10 +2,8 @@
 
 import asyncio
 import contextlib
-import inspect
-from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated, Any, NamedTuple
+from typing import Annotated, NamedTuple
 from urllib.parse import quote
 
 import typer
@@ -22,7 +20,6 @@ from cuesta.cli.common.server_options import (
     translate_server_errors,
 )
 from cuesta.cli.common.session import Session, api_command
-from cuesta.cli.common.signatures import set_signature
 from cuesta.cli.ranch.review import Review, YesOption
 from cuesta.client.transport import ApiError, wait_for_native_callbacks
 from cuesta.integrations.application import Device, ServerAccess, read_decoder_script
@@ -65,8 +62,42 @@ class _Webhook(NamedTuple):
     url: str | None = None  # With a URL, the webhook is registered before the checks.
 
 
-def _run_checks(
-    webhook: _Webhook,
+@app.command("setup")
+def set_up_application(
+    application_id: _ApplicationArgument,
+    dialect: DialectOption,
+    server_url: ServerUrlOption,
+    server_key: ServerKeyOption,
+    cuesta_url: Annotated[str, typer.Option(help="The ingress's URL, as the server reaches it.")],
+    webhook_token: Annotated[str, _WEBHOOK_TOKEN_OPTION],
+    rx2_spreading_factor: _Rx2Option = DeliverySettings.rx2_spreading_factor,
+    rx_window: _RxWindowOption = DeliverySettings.rx_window,
+    region_file: _RegionFileOption = None,
+    broker_url: BrokerUrlOption = None,
+    region: _RegionOption = DeliverySettings.region,
+    basics_station: _BasicsStationOption = DeliverySettings.basics_station,
+    network_enforces_duty_cycle: _EnforcementOption = None,
+    as_json: JsonOption = False,
+    ranch: Annotated[
+        str | None, typer.Option(help="The ranch of all the application's collars, if there is only one.")
+    ] = None,
+) -> None:
+    """Register the webhook, then run `check`. No other setting of the server is changed."""
+    webhook = _Webhook(webhook_token, _build_webhook_url(cuesta_url, dialect, ranch))
+    access = parse_access(dialect, server_url, server_key, broker_url)
+    settings = DeliverySettings(
+        dialect.value,
+        region,
+        rx2_spreading_factor,
+        rx_window=rx_window,
+        basics_station=basics_station,
+        network_enforces_duty_cycle=network_enforces_duty_cycle,
+    )
+    _run_checks(access, application_id, settings, webhook, region_file, as_json)
+
+
+@app.command("check")
+def check_application(
     application_id: _ApplicationArgument,
     dialect: DialectOption,
     server_url: ServerUrlOption,
@@ -79,59 +110,19 @@ def _run_checks(
     basics_station: _BasicsStationOption = DeliverySettings.basics_station,
     network_enforces_duty_cycle: _EnforcementOption = None,
     as_json: JsonOption = False,
+    webhook_token: Annotated[str | None, _WEBHOOK_TOKEN_OPTION] = None,
 ) -> None:
-    region_findings = _check_region_file(dialect, region_file, rx2_spreading_factor, rx_window)
+    """Check the key, the webhook and the radio settings. Exit status 1 means that one should be changed."""
     access = parse_access(dialect, server_url, server_key, broker_url)
     settings = DeliverySettings(
         dialect.value,
         region,
         rx2_spreading_factor,
+        rx_window=rx_window,
         basics_station=basics_station,
         network_enforces_duty_cycle=network_enforces_duty_cycle,
     )
-    findings = asyncio.run(_check_settings(access, application_id, settings, webhook))
-    _report_findings(findings + region_findings, as_json)
-
-
-def _create_check_command(build_webhook: Callable[..., _Webhook]) -> Callable[..., None]:
-    """Convert `build_webhook(dialect, ...)` to a Typer command that also has the options of `_run_checks`."""
-    _, *shared = inspect.signature(_run_checks).parameters.values()
-    _, *own = inspect.signature(build_webhook).parameters.values()
-
-    def run_command(**arguments: Any) -> None:
-        own_arguments = {each.name: arguments.pop(each.name) for each in own}
-        _run_checks(build_webhook(arguments["dialect"], **own_arguments), **arguments)
-
-    return set_signature(run_command, build_webhook.__doc__, [*shared, *own])
-
-
-@app.command("setup")
-@_create_check_command
-def set_up_application(
-    dialect: Dialect,
-    cuesta_url: Annotated[str, typer.Option(help="The ingress's URL, as the server reaches it.")],
-    webhook_token: Annotated[str, _WEBHOOK_TOKEN_OPTION],
-    ranch: Annotated[
-        str | None, typer.Option(help="The ranch of all the application's collars, if there is only one.")
-    ] = None,
-) -> _Webhook:
-    """Register the webhook, then run `check`. No other setting of the server is changed."""
-    try:
-        webhook_url = f"{validate_base_url(cuesta_url)}/v1/webhooks/{dialect}"
-    except ValueError as error:
-        raise CommandError(f"--cuesta-url: {error}") from None
-    if ranch:
-        webhook_url += f"/{quote(ranch, safe='')}"
-    return _Webhook(webhook_token, webhook_url)
-
-
-@app.command("check")
-@_create_check_command
-def check_application(
-    _: Dialect, webhook_token: Annotated[str | None, _WEBHOOK_TOKEN_OPTION] = None
-) -> _Webhook:
-    """Check the key, the webhook and the radio settings. Exit status 1 means that one should be changed."""
-    return _Webhook(webhook_token)
+    _run_checks(access, application_id, settings, _Webhook(webhook_token), region_file, as_json)
 
 
 @app.command("import")
@@ -209,6 +200,29 @@ async def name_gateways(
 def print_decoder() -> None:
     """Print the TS013 JavaScript decoder, which shows collar reports in the server's own console."""
     print(read_decoder_script(), end="")
+
+
+def _build_webhook_url(cuesta_url: str, dialect: Dialect, ranch_id: str | None) -> str:
+    try:
+        url = f"{validate_base_url(cuesta_url)}/v1/webhooks/{dialect}"
+    except ValueError as error:
+        raise CommandError(f"--cuesta-url: {error}") from None
+    return f"{url}/{quote(ranch_id, safe='')}" if ranch_id else url
+
+
+def _run_checks(
+    access: ServerAccess,
+    application_id: str,
+    settings: DeliverySettings,
+    webhook: _Webhook,
+    region_file: Path | None,
+    as_json: bool,
+) -> None:
+    region_findings = _check_region_file(
+        access.dialect, region_file, settings.rx2_spreading_factor, settings.rx_window
+    )
+    findings = asyncio.run(_check_settings(access, application_id, settings, webhook))
+    _report_findings(findings + region_findings, as_json)
 
 
 async def _check_settings(
