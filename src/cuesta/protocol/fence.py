@@ -141,6 +141,7 @@ class Assignment:
     # The set needs the `corrections` capability. Only the reference of each fingerprint is transmitted.
     predecessor_set: tuple[int, ...] = ()
     is_correction: bool = False  # This can be true only if the move has a `predecessor_set`.
+    is_release: bool = False  # The move is an emergency release. This affects scheduling only.
 
     @property
     def predecessors(self) -> tuple[int, ...]:
