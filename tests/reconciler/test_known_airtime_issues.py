@@ -15,7 +15,7 @@ from tests.reproductions.support.violations import IS_CONTROL, ViolationError, m
 from tests.support.fences import create_paddock
 
 pytestmark = mark_open_bug()
-RELEASE = Assignment(1, NO_FENCE, urgent=True)
+RELEASE = Assignment(1, NO_FENCE, urgent=True, is_release=True)
 
 
 def test_a_release_waits_for_answers_that_are_too_recent_for_the_statistics():

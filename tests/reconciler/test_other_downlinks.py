@@ -189,9 +189,11 @@ def test_a_jump_of_the_frame_counter_covers_at_most_an_hour_of_uplinks(driver):
     assert driver.count_charged_frames() == 2
 
 
-@pytest.mark.parametrize("is_release", [False, True])
-def test_a_device_that_the_key_cannot_read_leaves_airtime_only_for_a_release(is_release):
-    driver = Driver(Assignment(1, NO_FENCE if is_release else create_paddock(1), urgent=True))
+@pytest.mark.parametrize(
+    ("fence", "is_release"), [(create_paddock(1), False), (NO_FENCE, False), (NO_FENCE, True)]
+)
+def test_a_device_that_the_key_cannot_read_leaves_airtime_only_for_a_release(fence, is_release):
+    driver = Driver(Assignment(1, fence, urgent=True, is_release=is_release))
     sensor = driver.add_collar()
     for _ in range(14):
         driver.downlinks.record_uplink(driver.build_uplink(sensor, spreading_factor=12), driver.now)
@@ -297,7 +299,7 @@ def test_the_answer_to_an_uplink_whose_read_fails_is_durable_until_a_read_succee
 
 
 def test_a_full_neighbour_stops_a_release_only_once_the_server_has_skipped_the_better_gateway():
-    driver = Driver(Assignment(1, NO_FENCE, urgent=True))
+    driver = Driver(Assignment(1, NO_FENCE, urgent=True, is_release=True))
     driver.account.others.add_charge(driver.now + 3600, 36)
     receptions = [Reception("better", -114, -2), Reception("near", -125, -19)]
     assert driver.send_uplink(receptions=receptions)
@@ -325,7 +327,9 @@ def test_reported_frames_of_the_things_stack_leave_airtime_only_for_a_release(is
     for _ in range(13):
         driver.handle_event(Join(dev_eui) if is_join else DownlinkSent(dev_eui, driver.now, port=2))
     fence = NO_FENCE if is_release else create_paddock(1)
-    driver.update_record(driver.collar, assignments=(Assignment(1, fence, urgent=True),))
+    driver.update_record(
+        driver.collar, assignments=(Assignment(1, fence, urgent=True, is_release=is_release),)
+    )
     assert bool(driver.send_uplink()) == is_release
 
 

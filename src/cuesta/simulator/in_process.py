@@ -111,7 +111,15 @@ class CellRun:
         has_handover = history and not edit.urgent and has_walkable_opening(history[-1].fence, fence)
         previous_fingerprint = history[-1].fence.fingerprint if has_handover else None
         past = [item for item in history if (item.activate_at or 0) <= now]
-        assignment = Assignment(edit.index + 1, fence, activate_at, edit.urgent, now, previous_fingerprint)
+        assignment = Assignment(
+            edit.index + 1,
+            fence,
+            activate_at,
+            edit.urgent,
+            now,
+            previous_fingerprint,
+            is_release=edit.is_release,
+        )
         history.append(assignment)
         assignments = tuple(history[max(len(past) - 1, 0) :] if activate_at else history[-1:])
         for record in self._initial_records[edit.ranch_id, edit.herd_id]:

@@ -59,7 +59,7 @@ class Answers:
             for gateway in gateways:
                 gateway.neighbours.update(gateways)
 
-    def request_leases(self, collar: CollarState, now: float) -> None:
+    def request_leases(self, collar: CollarState, now: float, is_release: bool) -> None:
         """Mark the accounts for an answer to `collar` as used, so that they are leased before its uplink."""
         gateways = self._gateways
         for reception in collar.receptions if gateways.table.is_leased else ():
@@ -69,6 +69,8 @@ class Answers:
                 airtime_s = compute_downlink_airtime_s(MAX_FRAGMENT_BYTES, DataRate(collar.spreading_factor))
                 account.unpaid_airtime_s = max(account.unpaid_airtime_s, airtime_s)
                 account.fragment_airtime_s = max(account.fragment_airtime_s, airtime_s)
+                if is_release:
+                    account.release_requested_at = max(account.release_requested_at, now)
 
     def add_downlink(self, answer: Answer, payload: bytes, fragment: FragmentKey | None = None) -> bool:
         """Return False if `payload` must not be enqueued, because it could exceed a duty cycle."""

@@ -83,7 +83,7 @@ class Dispatcher:
                 self._tracker.sent_events.late_until = 0.0  # A few faulty collars must not delay a new edit.
             self.backlog.add_delivery(delivery)
             self._scheduler.add_delivery(delivery)
-            self.answers.request_leases(collar, max(target.assigned_at, collar.uplink_at))
+            self.answers.request_leases(collar, max(target.assigned_at, collar.uplink_at), target.is_release)
             # Without the database, a standby adds each collar only at that collar's first uplink.
             if collar.last_seen_at and not collar.uplink_at and target.assigned_at < self._first_uplink_at:
                 self._tracker.inherit_queue(dev_eui, address="")
@@ -163,7 +163,7 @@ class Dispatcher:
         self, delivery: Delivery, uplink: Uplink, receptions: Sequence[Reception], arrived_at: float
     ) -> WaitingReason:
         answer = self._prepare_answer(delivery.collar, uplink, receptions, arrived_at)
-        answer.is_release = delivery.assignment.urgent and not delivery.assignment.fence.rings
+        answer.is_release = delivery.assignment.is_release
         if answer.windows:
             self.limit_payload(delivery, answer.windows)
         transfer = delivery.plan.transfer

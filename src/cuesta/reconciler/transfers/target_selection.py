@@ -53,7 +53,9 @@ def select_target(collar: CollarState) -> Assignment | None:
             return None  # While the collar acknowledges downlinks, a small report has no active section.
         return StorageChallenge(record.confirmed_version, NO_FENCE, assigned_at=record.confirmed_at)
     if due and _needs_due_notice(collar, due):
-        return DueNotice(due.version, NO_FENCE, due.activate_at, due.urgent, due.assigned_at)
+        return DueNotice(
+            due.version, NO_FENCE, due.activate_at, due.urgent, due.assigned_at, is_release=due.is_release
+        )
     return _select_upcoming(collar, upcoming) if may_store else None
 
 

@@ -72,7 +72,7 @@ async def fetch_assignments(
         return {}
     rows = await connection.fetch(
         f"""
-        SELECT keys.*, fence, v.activate_at, urgent, assigned_at, previous_fence, is_correction,
+        SELECT keys.*, fence, v.activate_at, urgent, assigned_at, previous_fence, is_correction, kind,
             {_PREDECESSORS}
         FROM unnest($1::text[], $2::integer[]) AS keys (ranch_id, version), LATERAL (
             SELECT * FROM versions WHERE ranch_id = keys.ranch_id AND version = keys.version LIMIT 1
@@ -119,8 +119,11 @@ def _decode_handover(row: Record) -> Handover:
 
 
 def _decode_assignment(row: Record) -> Assignment:
+    fence = decode_fence(row["fence"])
+    # An undo, a cancellation or a rejoin can restate a release that has not arrived yet.
+    is_release = row["urgent"] and not fence.rings and row["kind"] != "removal"
     move = Assignment(
-        row["version"], decode_fence(row["fence"]), row["activate_at"], row["urgent"], row["assigned_at"]
+        row["version"], fence, row["activate_at"], row["urgent"], row["assigned_at"], is_release=is_release
     )
     handover = _decode_handover(row)
     fingerprints = tuple(fence.fingerprint for fence in handover.predecessors)
