@@ -33,7 +33,7 @@ A reviewer tried the first version on ChirpStack 4.20.2, and found these defects
 - **Statistics were taken to be at most 60 s old.** With an interval of 300 s they cancelled frames that had been sent (50.3 s). The gateway's `last_seen_at` now limits what they cover,
   no logged frame can be disproved, and `check` reports late statistics.
 - **Half of an allowance for recent assumptions** stopped a release at 10.4 s beside 60 unanswered sensors. A release now scales them by the share of the earlier ones that the records confirm.
-  [Counting them in full](release-discounted-answers.md) was tried again, and blocked releases.
+  Beside a complete log, they now [count in full](release-discounted-answers.md).
 - **`check` called a new gateway's short log good**, although it shows nothing about the limit. Its status is now `unknown`.
 
 ## What has no fix
@@ -45,7 +45,7 @@ the two histories have equally many frames, of different lengths or data rates. 
 
 Animals that cannot be released are the greater harm, so the release is sent, and `check` fails for each of these networks. Fences always wait.
 
-Two cases remain with a passing check. A release can follow [a burst of answers](release-discounted-answers.md) that no record has yet. And ChirpStack draws among all gateways with 10 dB of margin. If one of those is really full, no item can be enqueued, although another is idle.
+One case remains with a passing check. ChirpStack draws among all gateways with 10 dB of margin. If one of those is really full, no item can be enqueued, although another is idle.
 
 ## Options that were not chosen
 

@@ -62,3 +62,20 @@ async def test_a_long_device_log_includes_its_newest_answer():
     async with serve_log([*entries, build_entry("UnconfirmedDataDown", 60)]) as client:
         log = await records.fetch_frame_log(client, "0" * 16)
     assert [each.uplink_counter for each in log.answers] == [299]
+
+
+async def test_a_followed_gateway_log_starts_only_after_the_stored_entries():
+    entries = [
+        build_entry("UnconfirmedDataDown", 9000),
+        build_entry("UnconfirmedDataDown", 60),
+        build_entry("UnconfirmedDataUp", 0),  # This looks current because the server's clock was ahead.
+        build_entry("UnconfirmedDataDown", 30),
+    ]
+    async with (
+        serve_log(entries, is_busy=True) as client,
+        aclosing(records.follow_gateway_log(client, "hill")) as logs,
+    ):
+        first_log, second_log = await anext(logs), await anext(logs)
+    assert first_log.last_timestamp - first_log.first_timestamp == pytest.approx(7200)
+    assert first_log.last_timestamp < second_log.last_timestamp
+    assert len(first_log.downlinks) == len(second_log.downlinks) == 2

@@ -51,7 +51,7 @@ class AirtimeGrant(Struct, frozen=True):
     lost_at: float = -inf  # A restore has lost the charges and leases from before this time.
 
 
-def sum_charges(charges: list[Charge], now: float) -> float:
+def sum_charges(charges: Iterable[Charge], now: float) -> float:
     return sum(airtime_s for until, airtime_s in charges if now < until)
 
 

@@ -1,7 +1,7 @@
 """Selects an adapter. Each is imported on demand, so a node behind The Things Stack never loads gRPC."""
 
 import re
-from collections.abc import Callable
+from collections.abc import AsyncGenerator, Callable
 from enum import StrEnum
 from typing import NamedTuple, Protocol
 from urllib.parse import urlsplit
@@ -44,6 +44,8 @@ class RecordsApi(Protocol):
     async def fetch_gateway_hours(self, gateway_id: str, start: float, end: float) -> list[GatewayHour]: ...
 
     async def fetch_gateway_log(self, gateway_id: str) -> GatewayLog: ...
+
+    def follow_gateway_log(self, gateway_id: str) -> AsyncGenerator[GatewayLog, None]: ...
 
     async def fetch_gateway_use(self, gateway_id: str, dev_eui: str) -> bool: ...
 

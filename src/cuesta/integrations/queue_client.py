@@ -5,7 +5,7 @@ newer one. The destination comes from configuration alone, never from a webhook.
 """
 
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from typing import TypeVar, cast
 
@@ -160,6 +160,11 @@ class QueueClient:
     async def fetch_gateway_log(self, ranch_id: str, gateway_id: str) -> GatewayLog:
         api = cast(RecordsApi, self._get_server(ranch_id, purpose="records").api)
         return await api.fetch_gateway_log(gateway_id)
+
+    def follow_gateway_log(self, ranch_id: str, gateway_id: str) -> AsyncGenerator[GatewayLog, None]:
+        """These streams have their own connection, because a server limits the streams of each."""
+        api = cast(RecordsApi, self._get_server(ranch_id, purpose="followed logs").api)
+        return api.follow_gateway_log(gateway_id)
 
     async def fetch_gateway_use(self, ranch_id: str, gateway_id: str, dev_eui: str) -> bool:
         api = cast(RecordsApi, self._get_server(ranch_id, purpose="records").api)

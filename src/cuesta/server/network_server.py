@@ -1,6 +1,6 @@
 """A node's calls to the network server's API, with their metrics and logs."""
 
-from collections.abc import Iterable
+from collections.abc import AsyncGenerator, Iterable
 from functools import partial
 from urllib.parse import urljoin, urlsplit
 
@@ -144,6 +144,10 @@ class NetworkServer:
         except NetworkServerError as error:
             self._tasks.record_failure("fetch_gateway_log", error, ranch_id=ranch_id)
             return None
+
+    def follow_gateway_log(self, ranch_id: str, gateway_id: str) -> AsyncGenerator[GatewayLog, None]:
+        """The generator raises NetworkServerError if the stream fails."""
+        return self._queues.follow_gateway_log(ranch_id, gateway_id)
 
     async def fetch_gateway_use(self, ranch_id: str, gateway_id: str, dev_eui: str) -> bool | None:
         """Return None if the server does not say, as for another tenant's gateway. That is no failure."""

@@ -17,6 +17,7 @@ from cuesta.server.connections.messages import PLACEMENT_PROCEDURE, Hints, NodeA
 from cuesta.server.connections.outbound import ConnectionSettings, build_unavailable_error
 from cuesta.server.gateways import leases, links, measurements, senders
 from cuesta.server.gateways.counter_reads import OVERDUE_READ_INTERVAL_S, CounterReads
+from cuesta.server.gateways.followed_logs import FollowedLogs
 from cuesta.server.membership import coordinator
 from cuesta.server.membership.dependencies import DATABASE, PROBE_INTERVAL_S, Dependencies
 from cuesta.server.membership.load_balancers import STAMP_PROCEDURE, LoadBalancers, Stamp
@@ -138,6 +139,7 @@ class Node:
             database, settings.fleet_key, tasks, metrics, settings.batch_interval_s, self._contact_writes
         )
         self._leases = leases.AirtimeLeases(database, ranches, tasks, self.clock)
+        self._followed_logs = FollowedLogs(settings.delivery, ranches, self.network_server, tasks, self.clock)
         self._links = links.GatewayLinks(database, ranches, self._coordinator, self.clock)
         self.queue_writers: QueueWriters = QueueWriters(
             self.network_server,
@@ -295,6 +297,7 @@ class Node:
             (self._counter_reads.read_overdue_devices, OVERDUE_READ_INTERVAL_S),
             (self._look_up_senders, senders.LOOKUP_INTERVAL_S),
             (self._measure_airtime, measurements.MEASUREMENT_INTERVAL_S),
+            (self._followed_logs.update_streams, measurements.MEASUREMENT_INTERVAL_S),
             (self._links.write_new_links, links.NEW_LINK_INTERVAL_S),
             (self._links.poll_store, links.POLL_INTERVAL_S),
         ]:

@@ -35,9 +35,15 @@ class RecordingChirpStackMock(ChirpStackMock):
 
 class GatewayLogService(InternalService):
     def StreamGatewayFrames(self, request, context):
-        yield from self.server.list_gateway_entries(request.gateway_id, context)[
-            -self.server.gateway_log_length :
-        ]
+        """As in stream/frame.rs, the stream stays open, and sends the new entries once a second."""
+        sent_ids = set()
+        while context.is_active():
+            entries = self.server.list_gateway_entries(request.gateway_id, context)
+            for entry in entries[-self.server.gateway_log_length :]:
+                if id(entry) not in sent_ids:
+                    sent_ids.add(id(entry))
+                    yield entry
+            time.sleep(1)
 
 
 class TenantService(api.TenantServiceServicer):

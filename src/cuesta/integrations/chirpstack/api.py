@@ -33,6 +33,7 @@ _ERROR_TYPES: dict[grpc.StatusCode, type[NetworkServerError]] = {
     grpc.StatusCode.RESOURCE_EXHAUSTED: RateLimitedError,
     grpc.StatusCode.INTERNAL: InternalError,
 }
+_CHANNEL_OPTIONS = [("grpc.use_local_subchannel_pool", 1)]  # By default, channels share a connection.
 
 
 def convert_status(
@@ -58,10 +59,10 @@ class ChirpStackApi:
         parts = urlsplit(url)
         if parts.scheme == "https":
             credentials = grpc.ssl_channel_credentials()
-            self.channel = grpc.aio.secure_channel(parts.netloc, credentials)
+            self.channel = grpc.aio.secure_channel(parts.netloc, credentials, _CHANNEL_OPTIONS)
         else:
             target = parts.netloc if parts.port else f"{parts.netloc}:80"
-            self.channel = grpc.aio.insecure_channel(target)
+            self.channel = grpc.aio.insecure_channel(target, _CHANNEL_OPTIONS)
         self.devices = api.DeviceServiceStub(self.channel)
         self._url = url
         self._metadata = (("authorization", f"Bearer {key}"),)

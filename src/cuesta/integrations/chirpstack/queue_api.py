@@ -1,6 +1,7 @@
 """Keeps at most one item of the backend in each ChirpStack device queue."""
 
 import asyncio
+from collections.abc import AsyncGenerator
 from contextlib import suppress
 from functools import cache, partial
 from typing import Any
@@ -53,6 +54,9 @@ class ChirpStackQueueApi:
 
     async def fetch_gateway_log(self, gateway_id: str) -> GatewayLog:
         return await records.fetch_gateway_log(self._open_records_api(), gateway_id)
+
+    def follow_gateway_log(self, gateway_id: str) -> AsyncGenerator[GatewayLog, None]:
+        return records.follow_gateway_log(self._open_records_api(), gateway_id)
 
     async def fetch_gateway_use(self, gateway_id: str, dev_eui: str) -> bool:
         return await records.fetch_gateway_use(self._open_records_api(), gateway_id, dev_eui)

@@ -1,7 +1,7 @@
 """Reads ChirpStack's own records of what it has transmitted."""
 
 import time
-from collections.abc import Iterable
+from collections.abc import AsyncGenerator, Iterable
 from contextlib import aclosing
 from math import inf
 from typing import Any
@@ -19,6 +19,7 @@ from cuesta.lorawan.server_records import FrameLog, GatewayHour, GatewayLog, Log
 # The stream never ends. The server sends the stored entries ten at a time, one second apart.
 _LOG_IDLE_TIMEOUT_S = 1.5
 _GATEWAY_LOG_IDLE_TIMEOUT_S = 5.0
+_FOLLOWED_LOG_IDLE_TIMEOUT_S = 600.0
 _MAX_LOG_READ_DURATION_S = 120.0
 _MAX_CLOCK_ERROR_S = 5.0
 _JOIN_ACCEPT_PAYLOAD_BYTES = 20  # A data frame with this payload is as long as an accept with a channel list.
@@ -44,8 +45,37 @@ async def fetch_frame_log(server: ChirpStackApi, dev_eui: str) -> FrameLog:
 async def fetch_gateway_log(server: ChirpStackApi, gateway_id: str) -> GatewayLog:
     if not (entries := await read_gateway_entries(server, gateway_id)):
         raise NetworkServerError(f"the frame log of {gateway_id} is empty")
+    downlinks = _list_downlinks(entries, gateway_id)
+    return GatewayLog(get_timestamp(entries[0]), get_timestamp(entries[-1]), downlinks)
+
+
+async def follow_gateway_log(server: ChirpStackApi, gateway_id: str) -> AsyncGenerator[GatewayLog, None]:
+    """Yield the log of the last two hours after each new entry, until the stream ends or is long idle.
+
+    Nothing is yielded for the stored entries, or while the stream is behind.
+    """
+    request = api.StreamGatewayFramesRequest(gateway_id=gateway_id)
+    method = api.InternalServiceStub(server.channel).StreamGatewayFrames
+    first_timestamp = current_since = inf
+    downlinks: list[LoggedDownlink] = []
+    async with aclosing(server.read_stream(method, request, _FOLLOWED_LOG_IDLE_TIMEOUT_S)) as stream:
+        async for entry in stream:
+            now, timestamp = time.time(), get_timestamp(entry)
+            first_timestamp = max(min(first_timestamp, timestamp), timestamp - 2 * HOUR_S)
+            downlinks += _list_downlinks([entry], gateway_id)
+            current_since = min(current_since, now) if _is_current(entry, now) else inf
+            if now > current_since + _GATEWAY_LOG_IDLE_TIMEOUT_S:
+                downlinks = [each for each in downlinks if each.timestamp >= first_timestamp]
+                yield GatewayLog(first_timestamp, timestamp, downlinks.copy())
+
+
+def _list_downlinks(entries: Iterable[Any], gateway_id: str) -> list[LoggedDownlink]:
     log = _parse_entries((each for each in entries if not each.description.endswith("DataUp")), gateway_id)
-    return GatewayLog(get_timestamp(entries[0]), get_timestamp(entries[-1]), log.join_accepts + log.answers)
+    return log.join_accepts + log.answers
+
+
+def _is_current(entry: Any, now: float) -> bool:
+    return abs(get_timestamp(entry) - now) < _MAX_CLOCK_ERROR_S
 
 
 async def _read_log(server: ChirpStackApi, method: Any, request: Any, idle_timeout_s: float) -> list[Any]:
@@ -60,8 +90,7 @@ async def _read_log(server: ChirpStackApi, method: Any, request: Any, idle_timeo
         async for entry in stream:
             entries.append(entry)
             now = time.time()
-            is_current = abs(get_timestamp(entry) - now) < _MAX_CLOCK_ERROR_S
-            current_since = min(current_since, now) if is_current else inf
+            current_since = min(current_since, now) if _is_current(entry, now) else inf
             if now > current_since + idle_timeout_s:
                 break
             if now > started_at + _MAX_LOG_READ_DURATION_S:

@@ -83,8 +83,9 @@ class AirtimeAccount:
         return used_s + self.assumptions.compute_airtime_s(now)
 
     def get_free_s(self, now: float, is_release: bool = False) -> float:
-        used_s = self.own.get_total_s(now) + self.others.get_total_s(now) + self.unread.get_total_s(now)
-        return self._limit_s - used_s - self.assumptions.compute_airtime_s(now, is_release)
+        used_s = self.own.get_total_s(now) + self.others.get_total_s(now)
+        unread_s = self.unread.get_total_s(now)
+        return self._limit_s - used_s - self.assumptions.compute_total_s(now, unread_s, is_release)
 
     def has_room(self, airtime_s: float, now: float, is_release: bool) -> bool:
         """A frame whose webhook is lost is known only later, and one at SF12 exceeds the whole reserve."""
@@ -102,8 +103,7 @@ class AirtimeAccount:
 
     def charge_other_frames(self, sent_at: float, airtime_s: float, is_assumed: bool = False) -> None:
         """No lease has paid for these frames, so a crash loses their charge until it is reported."""
-        charges = self.assumptions.own if is_assumed else self.own
-        charges.add_charge(sent_at + FRAME_CHARGE_DURATION_S, airtime_s)
+        (self.assumptions.add_charge if is_assumed else self.charge_frames)(sent_at, airtime_s)
         self._unreported_count += 1
         self._other_frame_at = max(self._other_frame_at, sent_at)
 

@@ -58,8 +58,9 @@ async def measure_airtime(
             async with slots:
                 log = await server.fetch_gateway_log(ranch_id, gateway_id)
             for account in accounts:
-                account.assumptions.measurements["log"] = _convert_log(
-                    settings, account.sub_band, log, hours, server.has_broker, now, clock.get_time(ranch_id)
+                read_at = clock.get_time(ranch_id)
+                account.assumptions.record_log(
+                    convert_log(settings, account.sub_band, log, hours, server.has_broker, now, read_at)
                 )
         for account in accounts:
             account.assumptions.measurements["statistics"] = _convert_statistics(
@@ -105,7 +106,7 @@ def _list_charges(
     return [(min(hour.ends_at, now) + FRAME_CHARGE_DURATION_S, compute_airtime_s(hour)) for hour in hours]
 
 
-def _convert_log(
+def convert_log(
     settings: DeliverySettings,
     sub_band: SubBand,
     log: GatewayLog | None,
