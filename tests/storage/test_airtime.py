@@ -450,24 +450,43 @@ def test_the_log_is_read_again_soon_only_if_collars_wait_for_newer_assumptions(
     assert account.needs_measurement("log", 280) == is_due
 
 
-async def test_unanswered_sensors_block_no_release_on_a_half_used_gateway(database):
+@pytest.mark.parametrize(("assumed_at", "is_sent"), [(289, True), (295, False)])
+async def test_unanswered_sensors_delay_a_release_only_while_the_log_can_lack_their_answers(
+    database, assumed_at, is_sent
+):
+    """The log of time 300 is the same whether or not the uplinks of time 295 get their answers."""
     process = Process(database, is_release=True)
-    for assumed_at, airtime_s in (100, 200), (295, 15):
-        process.account.charge_other_frames(assumed_at, airtime_s, is_assumed=True)
+    for sent_at, airtime_s in (100, 200), (assumed_at, 15):
+        process.account.charge_other_frames(sent_at, airtime_s, is_assumed=True)
     frame_count = round(24 / SF7_FRAGMENT_S)
     log = build_sf7_log(4000, frame_count, PADDED_FRAGMENT_BYTES)
     sent_count = await measure_and_send(process, 300, build_sf7_hour(frame_count), log=log)
-    assert 24 < 24 + sent_count * FRAME_S < 36
+    assert bool(sent_count) == is_sent
+    assert 24 + sent_count * FRAME_S < 36
 
 
-DISCOUNTS_RECENT_ANSWERS = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="A release takes recent assumptions to be as true as earlier ones.",
-)
+async def test_no_number_of_sensors_blocks_a_release_on_a_half_used_gateway(database):
+    process = Process(database, is_release=True)
+    for sent_at in range(301):
+        process.account.charge_other_frames(sent_at, 2.8, is_assumed=True)
+    process.account.unread.add_charge(3900, 7 * 2.8)
+    frame_count = round(18 / SF7_FRAGMENT_S)
+    log = build_sf7_log(4000, frame_count)
+    sent_count = await measure_and_send(process, 300, build_sf7_hour(frame_count), log=log)
+    assert 18 + 11 + 3 < 18 + 11 + sent_count * FRAME_S < 36
 
 
-@pytest.mark.parametrize("is_release", [False, pytest.param(True, marks=DISCOUNTS_RECENT_ANSWERS)])
+async def test_a_complete_log_still_counts_after_a_failed_read_but_not_after_three(database):
+    """The statistics have lost the frames that were sent after the log was read."""
+    process = Process(database)
+    process.account.pending_count = 1
+    process.account.assumptions.measurements["log"] = Measurement(250, [], [], is_complete=True)
+    process.account.charge_other_frames(260, 36, is_assumed=True)
+    sent_counts = [await measure_and_send(process, now, build_sf7_hour(0)) for now in (350, 380, 410)]
+    assert list(map(bool, sent_counts)) == [False, False, True]
+
+
+@pytest.mark.parametrize("is_release", [False, True])
 async def test_beside_a_complete_log_recent_assumptions_count_as_far_as_a_gateway_can_have_sent_them(
     database, is_release
 ):
