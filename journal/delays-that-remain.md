@@ -15,3 +15,10 @@ shows that the first case costs one cycle, and that unicast delivers in the seco
 
 **A superseded fence can still be completed.** The Things Stack can only replace a whole queue, which [loses other services' items](shared-device-queue.md#the-repair-is-removed).
 A gateway cannot recall a group frame. The fence was assigned to the collar, so P2 holds, and the herd is not `ready` until the newer one arrives.
+
+**Three slow fragments in a database outage.** The manual promises that delivery continues through a failover, until the lease and the reserve are spent. Three SF12 fragments are a
+quarter of what the gateway may send in an hour, and a collar that is left out gets its fragment at an uplink after the outage. A larger lease
+would be lost in a crash, which looks the same when the lease is granted, and would then block a release for 11 minutes.
+
+**A collar that has never reported** waits for the database, as the manual states. In one history, another node has just committed a change whose warnings assume that the
+collar holds nothing. In the other it has not. The owner [cannot tell them apart](first-contacts-in-a-failover.md#collars-that-were-never-heard), and only waiting keeps P8 in both.
