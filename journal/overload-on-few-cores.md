@@ -44,6 +44,23 @@ With 20,000 or 60,000 they resume at once.
 Two later runs at 800 on The Things Stack needed 11 and 12 s, and the [shorter limit](api-limit-after-an-overload.md) was suspected. But the same
 code needed 3 s while the host withheld 4 of 32 cores, and 16 s while it withheld 9. In that run, service was mostly not normal before the first burst either.
 
+## Near capacity, no stall outlasts its cause
+
+The runs that missed the target were repeated on a host that withheld no CPU time, with a log of every slow transaction and every refused report.
+
+| Run | Last refused webhook after the burst | Normal after | Refused receipts | Refused escapes |
+|---|---|---|---|---|
+| The Things Stack, 1,100 | 1 s | 2 s | 0 | 1 |
+| The same again | 2 s | 2 s | 0 | 1 |
+| ChirpStack, 900, with 80 s afterwards | 1 s | 9 s | 0 | 0 |
+
+The slow seconds are those in which the API serves the requests that the burst had deferred. It used 0.4 cores at first and its usual 0.1 after 12 s, and no later second was
+slow. In the two earlier runs whose timelines were kept, refusals had ended within 2 s too, and the host then withheld 3 to 9 cores.
+
+**Wrong guess:** that a receipt waits for the row locks of a starved edit. Only one transaction of receipts met a lock in the three runs. An escape's transaction has about twice as
+many statements, and took 1 to 2.6 s on the saturated cores. Each refused escape needed two or three in a row, so its webhook got 503 at 4.5 s. Both were committed within 0.3 s of that.
+Nothing was held back or lost. Only shorter transactions, or the database on its own cores, would change this, so the expected failure stays.
+
 ## What is left
 
 At 25 times the load the ingress itself is saturated, and it cannot find a receipt without reading every webhook. A few receipts then

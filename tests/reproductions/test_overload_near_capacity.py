@@ -1,4 +1,4 @@
-"""CL6: near its capacity, a cluster refuses receipts under ten times its load, and stays slow afterwards.
+"""CL6: near its capacity, a cluster commits some receipts and escapes too late under ten times its load.
 
 CONTROL=1 starts from a load that leaves a reserve. The machine needs 8 idle cores.
 """
