@@ -94,6 +94,47 @@ async def test_a_collar_with_a_slow_clock_gets_the_fence_that_is_due(farmer, col
     assert await farmer.deliver() == ["B"] * 3
 
 
+async def report_late_activation(farmer, dev_eui, day, silent=()):
+    """Report for 10 minutes from `day` that the due move is not active, and return the fences after that."""
+    for report_span_s in (0, 600):
+        farmer.set_day(day + report_span_s / DAY_S)
+        farmer.devices[dev_eui].late_activation_s = report_span_s
+        await farmer.deliver(silent)
+        await farmer.ranch.check_rollouts()
+    return await farmer.deliver(silent)
+
+
+@pytest.mark.parametrize("rollout_state", ["closed", "open", "from 0.4.1"])
+async def test_a_pen_ends_on_a_collar_with_a_slow_clock(farmer, collars, rollout_state):
+    """The pen's end is a scheduled version of the herd's immediate edit."""
+    silent = collars[2:] if rollout_state == "open" else []
+    await farmer.move("B")
+    await farmer.deliver(silent)
+    farmer.devices[collars[0]].clock_error_s = -4 * DAY_S
+    await farmer.move("Pen", collars[:1], until=farmer.get_time(1).isoformat())
+    await farmer.deliver(silent)
+    is_upgraded = rollout_state == "from 0.4.1"
+    for day in (0.5, 1, 1.05) if is_upgraded else (0.5,):
+        farmer.set_day(day)
+        await farmer.ranch.check_rollouts()
+    if is_upgraded:
+        async with farmer.ranch.database.write() as connection:
+            await connection.execute(
+                "UPDATE rollouts SET recheck_at = NULL WHERE ranch_id = $1", farmer.ranch.id
+            )
+    assert (await report_late_activation(farmer, collars[0], 1.1 if is_upgraded else 1, silent))[0] == "B"
+    assert (await farmer.get(f"/collars/{collars[0]}"))["flags"] == ["wrong_clock"]
+
+
+async def test_a_slow_clock_is_repaired_if_its_collar_was_unreachable_at_the_move(farmer, collars):
+    farmer.devices[collars[0]].clock_error_s = -4 * DAY_S
+    await farmer.move("B", collars[:1], day=1)
+    for day in (1, 1.5):
+        farmer.set_day(day)
+        await farmer.ranch.check_rollouts()
+    assert await report_late_activation(farmer, collars[0], 2) == ["B", "A", "A"]
+
+
 async def test_a_due_move_stays_due_when_the_servers_clock_steps_back(farmer):
     move = await farmer.move("B", day=1)
     farmer.set_day(1)

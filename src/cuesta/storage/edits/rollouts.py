@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from itertools import accumulate
+from math import inf
 
 from asyncpg import Record
 
@@ -24,17 +25,21 @@ from cuesta.storage.ranches.transactions import RanchSnapshot, lock_ranch
 # These bound how long one transaction holds a ranch's lock to about 10 ms, unless a single edit is larger.
 BATCH_SIZE = 50
 BATCH_COLLAR_COUNT = 1000
-RECHECK_INTERVAL_S = 300  # While a collar stores a due move, in case its clock is slow.
+RECHECK_INTERVAL_S = 300  # While a collar lacks a scheduled version, in case its clock is slow.
 
+# `recheck_at` is NULL until the first check after a version has become due.
 _NEEDS_CHECK = """
-    least(r.due_at, recheck_at) <= now OR (
+    recheck_at IS NULL OR least(r.due_at, recheck_at) <= now OR (
         SELECT revision = awaited_revision AND confirmed_version < awaited_version
         FROM collars WHERE dev_eui = awaited_dev_eui
     ) IS NOT TRUE
 """
 
+# An immediate edit has a scheduled version too, if a collar returns to it at the end of a pen.
 _SELECT_ROLLOUTS = f"""
-    SELECT edit_id, due_at, activate_at IS NOT NULL AS is_scheduled, fence = '' AS is_removal, collar_count
+    SELECT edit_id, due_at, EXISTS (
+        SELECT FROM versions v WHERE v.edit_id = r.edit_id AND v.activate_at IS NOT NULL OFFSET 0
+    ) AS is_scheduled, fence = '' AS is_removal, collar_count
     FROM rollouts r JOIN edits USING (ranch_id, edit_id), CAST($2 AS float8) AS now
     WHERE ranch_id = $1 AND edit_id <> ALL ($4) AND ({_NEEDS_CHECK}) ORDER BY due_at LIMIT $3
 """
@@ -117,7 +122,7 @@ async def _update_rollouts(ranch: RanchSnapshot, rows: Sequence[Record]) -> list
             details = {"is_removal": is_removal}
             events += [NewEvent(ranch_id, "collar_overdue", now, each, edit_id, details) for each in dev_euis]
         awaited = max(waiting, key=lambda group: group.state == "unreachable")
-        recheck_at = now + RECHECK_INTERVAL_S if is_scheduled and states & {"stored", "pending"} else None
+        recheck_at = now + RECHECK_INTERVAL_S if is_scheduled else inf
         updates.append(
             (edit_id, None if is_overdue else due_at, recheck_at, awaited.dev_euis[0], awaited.version)
         )

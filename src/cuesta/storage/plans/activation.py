@@ -72,7 +72,8 @@ async def start_rollouts(connection: Connection, edit_ids: Collection[str], star
         """
         INSERT INTO rollouts (ranch_id, edit_id, due_at)
         SELECT ranch_id, edit_id, greatest(activate_at, $2::float8) + $3 FROM edits WHERE edit_id = ANY ($1)
-        ON CONFLICT (edit_id) DO UPDATE SET due_at = coalesce(rollouts.due_at, excluded.due_at)
+        ON CONFLICT (edit_id) DO UPDATE
+        SET due_at = coalesce(rollouts.due_at, excluded.due_at), recheck_at = NULL
         """,
         edit_ids,
         started_at,
