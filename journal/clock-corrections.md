@@ -22,8 +22,7 @@ of forward steps would fail too, on a host that starts with an old time at every
 
 ## Limits
 
-An edit that took effect under the wrong clock holds the ranch's time there, because a due move stays due. The incidents of escapes and
-silence keep their wrong times. A correction drops the last half second of contacts.
+An edit that took effect under the wrong clock holds the ranch's time there, because a due move stays due. A correction drops the last half second of contacts.
 
 After a restart, a clock that was ahead equals one that is now behind. In the second history a move before the ranch's time is in the
 past, and collars would make it at once. So both get 422, while immediate edits and releases work:

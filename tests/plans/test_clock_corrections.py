@@ -2,6 +2,8 @@
 
 import pytest
 
+from cuesta.domain.clock_leads import ClockLead
+from cuesta.reconciler.collars.uplink_order import correct_order_times
 from cuesta.storage.ranches.clock_corrections import rewind_ranch
 
 
@@ -9,7 +11,9 @@ async def correct_clock(farmer, day, was_clock_ahead):
     """Return the ranch's new time, in days."""
     farmer.set_day(day)
     database, ranch_id = farmer.ranch.database, farmer.ranch.id
-    await rewind_ranch(database, ranch_id, farmer.get_time(day).timestamp(), was_clock_ahead)
+    now = farmer.get_time(day).timestamp()
+    lead = ClockLead(now, 0) if was_clock_ahead else None
+    await rewind_ranch(database, ranch_id, now, lead, correct_order_times)
     [(plan_time,)] = await database.fetch("SELECT plan_time FROM ranches WHERE ranch_id = $1", ranch_id)
     return round((plan_time - farmer.get_time(0).timestamp()) / 86400, 2)
 

@@ -14,6 +14,7 @@ from operator import attrgetter
 
 from msgspec import structs
 
+from cuesta.domain.clock_leads import ClockLead
 from cuesta.domain.report_order import (
     MAX_PROVEN_FRAME_GAP,
     MAX_WEBHOOK_DELAY_S,
@@ -78,6 +79,13 @@ class Escape:
             return
         expected = range(self.first.frame_counter + 1, (self.end or self.last).frame_counter)
         self.is_uncertain |= any(each not in frame_counters for each in expected)
+
+    def correct_times(self, lead: ClockLead, now: float) -> None:
+        self.first, self.last = lead.correct_report(self.first, now), lead.correct_report(self.last, now)
+        self.end = self.end and lead.correct_report(self.end, now)
+        self.ended_at = self.ended_at and lead.correct_time(self.ended_at, now)
+        self.unproven_since = self.unproven_since and lead.correct_time(self.unproven_since, now)
+        self.is_uncertain = True
 
     def is_continued_by(self, report: ContainmentReport) -> bool:
         """Return whether the escaped `report`, which follows `last` in the log, belongs to this escape."""

@@ -11,6 +11,7 @@ from zlib import crc32
 import msgspec
 from msgspec import Struct
 
+from cuesta.domain.clock_leads import ClockLead
 from cuesta.domain.report_order import MAX_WEBHOOK_DELAY_S, MAX_WEBHOOK_LATENCY_S, MIN_RESTART_DURATION_S
 from cuesta.lorawan.events import Uplink
 from cuesta.protocol.records import MAX_FRAME_GAP, ContainmentReport
@@ -200,6 +201,19 @@ def _compute_fingerprint(uplink: Uplink, session: int) -> bytes:
 
 encode_order = msgspec.msgpack.Encoder().encode
 decode_order = msgspec.msgpack.Decoder(UplinkOrder).decode
+
+
+def correct_order_times(encoded_order: bytes, lead: ClockLead, now: float) -> bytes:
+    """Return `encoded_order` without the future times that a clock with `lead` has given it."""
+    order = decode_order(encoded_order)
+    reported_at = lead.correct_time(order.reported_at, now)
+    order.clock_offset_s += reported_at - order.reported_at
+    order.reported_at = reported_at
+    order.escaped_at = lead.correct_time(order.escaped_at, now)
+    order.provisional_until = min(order.provisional_until, int(now + MIN_RESTART_DURATION_S))
+    order.possible_returns = tuple(lead.correct_report(each, now) for each in order.possible_returns)
+    order.candidate, order.next_return_at = None, 0
+    return encode_order(order)
 
 
 def convert_timestamp(timestamp: float, now: float) -> float:

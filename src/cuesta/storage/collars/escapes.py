@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 
+from cuesta.domain.clock_leads import ClockLead
 from cuesta.domain.escapes import ContainmentLog, Escape
 from cuesta.domain.report_order import MAX_WEBHOOK_DELAY_S
 from cuesta.domain.report_placement import get_earliest_time
@@ -49,6 +50,15 @@ _SELECT_RECENT_ESCAPES = """
         SELECT report FROM containment_reports
         WHERE dev_eui = i.dev_eui AND reported_at BETWEEN i.started_at AND i.ended_at
     ) FROM incidents i WHERE ended_at >= $1 AND escape IS NOT NULL
+"""
+
+_SELECT_FUTURE_REPORTS = """
+    SELECT dev_eui, report FROM containment_reports WHERE dev_eui = ANY ($1) AND reported_at > $2
+"""
+
+_SELECT_FUTURE_ESCAPES = """
+    SELECT dev_eui, escape::jsonb || jsonb_build_object('incident_id', incident_id) FROM incidents
+    WHERE dev_eui = ANY ($1) AND ended_at > $2 AND escape IS NOT NULL
 """
 
 _UPDATE_UNCERTAINTY = """
@@ -172,6 +182,24 @@ async def record_lost_returns(connection: Connection, lost_since: float) -> None
         escape.record_lost_period(lost_since, {each.frame_counter for each in reports})
         rows.append(_describe_escape(dev_eui, escape))
     await connection.execute(_UPDATE_UNCERTAINTY, rows)
+
+
+async def correct_escape_times(
+    connection: Connection, dev_euis: Sequence[str], lead: ClockLead, now: float
+) -> None:
+    """Correct the future times in the logs and escapes of `dev_euis`, whose contacts must be locked."""
+    report_rows = []
+    for dev_eui, row in await connection.fetch(_SELECT_FUTURE_REPORTS, dev_euis, now):
+        report = lead.correct_report(msgspec.convert(row, ContainmentReport), now)
+        report_rows.append((dev_eui, report.digest, report.reported_at, report))
+    await connection.executemany(_UPDATE_REPORT, report_rows)
+    rows = []
+    for dev_eui, row in await connection.fetch(_SELECT_FUTURE_ESCAPES, dev_euis, now):
+        escape = msgspec.convert(row, Escape)
+        if (escape.ended_at or escape.last.reported_at) > now:
+            escape.correct_times(lead, now)
+            rows.append(_describe_escape(dev_eui, escape))
+    await connection.execute(_UPSERT_ESCAPES, rows)
 
 
 async def _insert_reports(

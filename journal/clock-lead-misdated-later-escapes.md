@@ -1,0 +1,15 @@
+# After a clock had been ahead, later escapes were dated in the future
+
+**Found by** an independent tester. A machine's clock was two hours ahead for 11 s. A later escape was missing from the proof, which stated a silence instead.
+
+**Cause.** Each report gets a time after that of the previous one, which the uplink order holds. [The correction](clock-corrections.md) changed neither that order,
+nor the log of escapes, nor the silence that the step forward had produced.
+
+**Fix.** It now corrects all three in its transaction. Correcting only the order would have put a return before its escape in the log.
+
+**Cost.** The correction rewrites each contact of the ranch. An escape whose times change is uncertain.
+
+**Open.** After a restart, the future time can be the right one. Dating a report at the present could then put a new escape before an earlier return, so it keeps
+the future time. Its alarm is raised at once, but a proof has it only from that time on.
+
+**Tests.** `tests/storage/test_clock_leads.py` and `tests/reproductions/test_clock_ahead_falsifies_later_proofs.py`.
