@@ -249,3 +249,12 @@ async def test_importing_an_export_keeps_a_decomposed_ear_tag(ranch):
     await ranch.send_request("PATCH", f"/collars/{dev_eui}", {"animal_id": ear_tag})
     await approve_import(ranch.client, await ranch.client.export_status())
     assert (await ranch.client.get_collar(dev_eui)).animal_id == ear_tag
+
+
+async def test_an_empty_ear_tag_cell_keeps_a_visual_tag_beside_an_electronic_one(ranch):
+    for dev_eui, animal_id in zip(ranch.dev_euis, ["ES-101", "982 000000000009", None], strict=True):
+        await ranch.client.update_collar(dev_eui, CollarUpdate(animal_id=animal_id))
+    rows = [[dev_eui, "", f"98200000000000{index}"] for index, dev_eui in enumerate(ranch.dev_euis)]
+    await approve_import(ranch.client, make_csv("dev_eui,ear_tag,eid", *rows))
+    expected = ["ES-101", "982000000000001", "982000000000002"]
+    assert await list_animals(ranch.client) == [(HERD_ID, each) for each in expected]

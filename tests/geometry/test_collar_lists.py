@@ -126,3 +126,21 @@ def test_exported_formulas_are_text_and_numbers_keep_their_sign():
 def test_electronic_id_loses_its_number_format(cell):
     [row] = read_rows(f"herd;EID\ncows;{cell}".encode())
     assert (row.animal_id, row.notes) == ("982000000410021", ())
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_hidden_rows_are_read_with_a_note(is_archived):
+    workbook, output = openpyxl.Workbook(), io.BytesIO()
+    for sheet in (workbook.active, workbook.create_sheet("Filtered")):
+        for row in [["Title"], [], ["Herd", "Tag"], ["cows", "hidden"], ["cows", 2], ["cows", 3]]:
+            sheet.append(row)
+    for line_number in (1, 2, 5, 6, 7):
+        sheet.row_dimensions[line_number].hidden = True
+    workbook.save(output)
+    content = make_zip({"a.xlsx": output.getvalue()}) if is_archived else output.getvalue()
+    result = read_collar_list(content, CollarOptions())
+    name = "a.xlsx/Filtered" if is_archived else "Filtered"
+    assert len(result.rows) == 6
+    assert [(note.code, note.parameters) for note in result.notes] == [
+        ("hidden_rows", {"name": name, "count": 2, "line_number": 5})
+    ]

@@ -214,6 +214,7 @@ def test_noisy_track_that_passes_its_start_needs_approval():
             (each, 1)
             for each in ["degrees;decimal degrees", "o;o", "E/W;N/S", "west negative;-S", "D M S;D M S"]
         ),
+        ("SW corner;se mide con GPS", 1),
     ],
 )
 def test_only_a_header_that_names_one_hemisphere_gives_a_sign(units, sign):
@@ -305,3 +306,19 @@ def test_rows_of_water_are_an_outline_only_if_ordered_or_closed(
     rows = "".join(f"\n{x},{y},{value}" for (x, y), value in zip(positions, values, strict=True))
     items = read_map(f"lon,lat,{header}{rows}".encode(), MapOptions("a.csv", default_kind=default_kind)).items
     assert [item.geometry["type"] for item in items if item.kind] == types
+
+
+@pytest.mark.parametrize(
+    "remark", ["W, WGS 84", "W, NAD83", "O, ETRS89", "DMS W", "dec. deg. W", "degrees_west"]
+)
+def test_a_header_with_a_datum_or_a_notation_gives_its_sign(remark):
+    content = f"Longitude ({remark});lat\n5;40\n5.01;40\n5;40.01".encode()
+    assert [-5, 40] in read_geometries(content, "a.csv")["a"]["coordinates"][0]
+
+
+@pytest.mark.parametrize("remark", ["South Dakota", "S, from the survey", "degrees - South"])
+def test_an_unclear_header_is_refused_only_with_unsigned_angles(remark):
+    template = "lon;Latitude ({0})\n5;{1}40\n5.01;{1}40\n5;{1}40.01"
+    with pytest.raises(InputError, match="leaves the hemisphere of '40' unclear"):
+        read_items(template.format(remark, "").encode(), "a.csv")
+    assert [5, -40] in read_geometries(template.format(remark, "-").encode(), "a.csv")["a"]["coordinates"][0]

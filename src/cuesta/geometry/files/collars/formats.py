@@ -9,6 +9,7 @@ from pathlib import PurePosixPath
 from cuesta.geometry.errors import InputError, prefix_errors, quote_value
 from cuesta.geometry.files.archives import create_ignored_member_note, expand_archive
 from cuesta.geometry.files.notes import Note
+from cuesta.geometry.files.tables.hidden_rows import WORKBOOK_MEMBER, ZIP_SIGNATURE
 from cuesta.geometry.files.tables.sheets import (
     CSV_SUFFIXES,
     WORKBOOK_SUFFIXES,
@@ -20,9 +21,7 @@ from cuesta.geometry.files.tables.sheets import (
     read_workbook_sheets,
 )
 
-ZIP_SIGNATURE = b"PK\x03\x04"
 XLS_SIGNATURE = b"\xd0\xcf\x11\xe0"
-WORKBOOK_MEMBER = PurePosixPath("xl/workbook.xml")
 UNSUPPORTED_MEMBERS = {
     "content.xml": "OpenDocument",
     "word/document.xml": "Word",

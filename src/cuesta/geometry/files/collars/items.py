@@ -24,6 +24,7 @@ class CollarRow(Struct, gc=False):
     status: Status = "new"
     notes: tuple[Note, ...] = ()
     has_herd_column: bool = False
+    has_empty_ear_tag_cell: bool = False
     has_numeric_dev_eui: bool = False  # The cell has only decimal digits.
     electronic_id: str | None = None  # The animal may be registered with this tag instead of `animal_id`.
 

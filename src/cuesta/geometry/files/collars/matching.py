@@ -1,5 +1,6 @@
 """Compares the rows of a collar list, whose ranches are assigned, with the registered collars."""
 
+import re
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from functools import cache
@@ -13,6 +14,8 @@ from cuesta.geometry.files.collars import spreadsheet_numbers
 from cuesta.geometry.files.collars.items import CollarRow, RegisteredCollar
 from cuesta.geometry.files.notes import create_note
 from cuesta.geometry.files.tables.rows import format_location
+
+_ELECTRONIC_ID = re.compile(r"\d{15}")  # ISO 11784
 
 
 def match_rows(
@@ -99,6 +102,13 @@ def _check_collar(row: CollarRow, collar: RegisteredCollar | None, reactivate: b
         row.herd_id = row.herd_id or collar.herd_id
         if collar.is_retired:
             row.animal_id = row.animal_id or collar.animal_id
+        elif row.has_empty_ear_tag_cell and not _is_absent_or_electronic(collar.animal_id):
+            row.animal_id = None
+
+
+def _is_absent_or_electronic(ear_tag: str | None) -> bool:
+    """Return whether the electronic tag of a row without a visual one replaces `ear_tag`."""
+    return not ear_tag or bool(_ELECTRONIC_ID.fullmatch(normalize_ear_tag(ear_tag)))
 
 
 def _refuse_duplicates(

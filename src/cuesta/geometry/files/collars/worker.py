@@ -114,6 +114,7 @@ def _parse_row(number: int, row: Row) -> CollarRow:
     collar = CollarRow(number, row.sheet, row.line_number)
     collar.herd_id = unescape_formula(values.get("herd_id", "")) or None
     collar.has_herd_column = "herd_id" in row.values
+    collar.has_empty_ear_tag_cell = row.values.get("animal_id") == ""
     collar.ranch_id = values.get("ranch_id")
     try:
         refuse_formula_errors(values)

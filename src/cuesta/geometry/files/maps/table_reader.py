@@ -3,6 +3,7 @@
 import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from functools import cache
 from itertools import permutations, product
 from unicodedata import normalize
 
@@ -46,8 +47,12 @@ LAYOUT = TableLayout(
 HEMISPHERES_BY_AXIS = {"longitude": ("E", "W"), "latitude": ("N", "S")}
 # A lower-case "o" is a typed degree sign, so single letters count only as capitals.
 _NEGATIVE_WORDS = {"longitude": {"W", "w", "O", "west", "oeste"}, "latitude": {"S", "south", "sur"}}
-# With any other word or symbol, as in "(E/W)" or "(S<0)", a header does not give one sign to all values.
-_UNIT_WORDS = {"deg", "degrees", "grados", "decimal", "decimales", "dd", "wgs84"}
+_UNIT_WORDS = {"deg", "degrees", "grados", "dec", "decimal", "decimales", "dd", "dm", "ddm", "dms", "gps"}
+# This matches a datum, an abbreviation such as "G.P.S." and a format such as "D M S", whose S is not south.
+_NOTATION = re.compile(
+    r"\b(?:(?:wgs|nad|etrs|ed|gda|nzgd|sirgas|epsg)[ :-]?\d*|\w(?:\.\w)+|[dg]\W+m\W+s)\b", re.IGNORECASE
+)
+_SIGN_EXPLANATION = re.compile(r"[<>=+\N{MINUS SIGN}]|(?<!\w)-\w|\b(?:neg|pos|minus|menos)", re.IGNORECASE)
 _HEMISPHERE_HEADER = re.compile("hem(?!bra)")  # A Spanish column "hembra" has S for yes and N for no.
 _HEMISPHERES = re.compile(
     "(?:(?P<N>n|north|northern|norte|nor)|(?P<S>s|south|southern|sur|sud))?"
@@ -196,7 +201,15 @@ def _parse_corner(row: Row) -> Position:
 def _parse_coordinate(row: Row, axis: str) -> float:
     text, hemisphere = row.values[axis], row.values.get(f"{axis}_hemisphere")
     if hemisphere is None:
-        return _parse_angle(text, axis, _get_header_sign(row, axis))
+        header = row.header[row.column_indices[axis]]
+        angle, *others = {_parse_angle(text, axis, sign) for sign in _list_header_signs(header, axis)}
+        if others:
+            message = (
+                f"the header {quote_value(header)} leaves the hemisphere of {quote_value(text)} unclear; "
+                "give each angle a sign or a letter, or shorten the header"
+            )
+            raise InputError("malformed_geometry", message)
+        return angle
     highest, lowest = (
         _parse_angle(text, axis, sign) for sign in "+-"
     )  # They are equal if `text` has a sign.
@@ -209,12 +222,16 @@ def _parse_coordinate(row: Row, axis: str) -> float:
     raise InputError("malformed_geometry", message)
 
 
-def _get_header_sign(row: Row, axis: str) -> str:
-    """Return the sign that a header such as "Longitude (°W)" gives to unsigned values."""
-    unit = row.header[row.column_indices[axis]].partition("(")[2]
-    words = {word.lower() if word[1:] else word for word in re.findall(r"[^\s°º,.()]+", unit)}
-    words -= _UNIT_WORDS
-    return "-" if words and words <= _NEGATIVE_WORDS[axis] else ""
+@cache
+def _list_header_signs(header: str, axis: str) -> str:
+    """Return the possible signs of unsigned values: "-" under "Longitude (°W)", and "+-" if unclear."""
+    remark = _NOTATION.sub(" ", header.partition("(")[2].replace("_", " "))
+    words = {word.lower() if word[1:] else word for word in re.findall(r"[^\W\dº]+", remark)}
+    letters = {each.get(axis) for each in map(_parse_hemispheres, words - {"o", "s"}) if len(each) == 1}
+    positive, negative = HEMISPHERES_BY_AXIS[axis]
+    if negative not in letters or positive in letters or _SIGN_EXPLANATION.search(remark):
+        return "+"
+    return "-" if words - _UNIT_WORDS <= _NEGATIVE_WORDS[axis] and "-" not in remark else "+-"
 
 
 def _parse_angle(text: str, axis: str, default_sign: str) -> float:

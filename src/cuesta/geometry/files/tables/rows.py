@@ -50,7 +50,7 @@ def format_location(sheet: str | None, line_number: int) -> str:
 def read_rows(
     sheets: Sequence[Sheet], layout: TableLayout, columns: ColumnSelection, notes: list[Note]
 ) -> list[list[Row]]:
-    """Return the rows of each sheet that has a header, and add a note for each other sheet."""
+    """Return the rows of each sheet that has a header, and add a note for other sheets and hidden rows."""
     tables = [_read_sheet(sheet, layout, columns) for sheet in sheets]
     if all(table is None for table in tables):
         expected = ", or ".join(
@@ -62,6 +62,13 @@ def read_rows(
         if table is None:
             message = f"{quote_value(sheet.name)} was not read: it is hidden or has no known header"
             notes.append(create_note("ignored_sheet", message, name=sheet.name))
+        elif hidden := [row for row in table if row.line_number in sheet.hidden_line_numbers]:
+            message = (
+                f"hidden or filtered rows are read too: {len(hidden)} from {hidden[0].location}; "
+                "delete them to leave them out"
+            )
+            parameters = {"name": sheet.name, "count": len(hidden), "line_number": hidden[0].line_number}
+            notes.append(create_note("hidden_rows", message, **parameters))
     return [table for table in tables if table is not None]
 
 

@@ -3,13 +3,14 @@
 import csv
 import io
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import TypeAlias
 
 from python_calamine import CalamineError, CalamineSheet, CalamineWorkbook, CellError, SheetVisibleEnum
 
 from cuesta.geometry.errors import InputError
+from cuesta.geometry.files.tables.hidden_rows import find_hidden_rows
 
 DELIMITERS = ",;\t|"
 CSV_SUFFIXES = (".csv", ".tsv", ".txt")
@@ -24,6 +25,7 @@ class Sheet:
     # There is one for each way to split the sheet into cells. The argument says whether bad quoting is an
     # error.
     record_readers: Sequence[Callable[[bool], Iterable[Record]]]
+    hidden_line_numbers: frozenset[int] = frozenset()
 
 
 def decode_text(content: bytes) -> str:
@@ -67,7 +69,10 @@ def read_workbook_sheets(content: bytes) -> list[Sheet]:
                 sheets.append(create_sheet(metadata.name, records))
     except CalamineError as error:
         raise InputError("malformed_file", f"the spreadsheet cannot be read: {error}") from None
-    return sheets
+    hidden_rows = find_hidden_rows(content)
+    return [
+        replace(each, hidden_line_numbers=hidden_rows.get(each.name or "", frozenset())) for each in sheets
+    ]
 
 
 def _read_worksheet(worksheet: CalamineSheet) -> list[Record]:

@@ -20,6 +20,11 @@ const NOTES = {
   ignored_member: (parameters) => translate("{name} was not read.", parameters),
   ignored_sheet: (parameters) =>
     translate("{name} was not read: it is hidden or has no known header.", parameters),
+  hidden_rows: (parameters) =>
+    translate(
+      "Hidden or filtered rows of {name} are read too: {count} from line {line_number}. Delete them to leave them out.",
+      parameters,
+    ),
   ignored_overlay: (parameters) => translate("The image or link “{name}” was not read.", parameters),
   missing_wal: () =>
     translate("If the GeoPackage was open when it was copied, its latest changes are missing."),
