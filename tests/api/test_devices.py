@@ -18,6 +18,7 @@ from tests.support.api import (
     collect_items,
     join_by_invitation,
 )
+from tests.support.resources import WEBHOOK_URL
 
 
 async def get_roles(server, token):
@@ -260,3 +261,14 @@ async def test_a_ranch_does_not_see_where_its_former_gateway_has_moved(server, r
     for token, expected in [(ranch.token, [1, 2]), (ADMIN_TOKEN, [3, 4])]:
         reply = await server.send_request("GET", f"/v1/ranches/{ranch.id}/gateways", token=token)
         assert [each["location"] for each in reply.json["items"] if each["location"]] == [expected]
+
+
+async def test_the_command_says_that_a_revocation_has_ended_notifications(server, ranch, run_command):
+    phone = await join_by_invitation(server, ranch, "farmer")
+    await add_device(server, phone["token"])
+    body = {"url": WEBHOOK_URL, "person_id": phone["person_id"]}
+    await server.send_request("PUT", f"/v1/ranches/{ranch.id}/destinations/eva", body)
+    options = f"--url {server.url} --token {ADMIN_TOKEN} --ranch {ranch.id}"
+    assert "eva have ended" in await run_command(
+        f"tokens revoke {phone['id']} {options}", returns_errors=True
+    )

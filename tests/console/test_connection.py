@@ -227,3 +227,19 @@ def test_move_behind_a_refusing_proxy_has_an_unknown_outcome(ranch, desktop):
     click_button(desktop, "Stop")
     expect(desktop.get_by_text("may or may not have been saved")).to_be_visible()
     assert len(ranch.list_items("edits")) == 1
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_leaving_a_sent_drawing_does_not_say_that_it_is_unsaved(ranch, desktop, is_stopped):
+    ranch.sign_in(desktop)
+    follow_link(desktop, "cows", "Move herd")
+    draw_ring(desktop, CORNERS)
+    click_button(desktop, "Review move")
+    desktop.route("**/edits?expected_changes=*", lambda route: route.abort())
+    click_button(desktop, "Send to")
+    expect(desktop.locator(".outbox")).to_contain_text("Not saved yet")
+    if is_stopped:
+        click_button(desktop, "Stop")
+        expect(desktop.get_by_text("may or may not have been saved")).to_be_visible()
+    follow_link(desktop, "Animals")
+    expect(desktop.get_by_role("dialog")).to_contain_text("may have been saved, or may still be")

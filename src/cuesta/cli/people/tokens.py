@@ -1,11 +1,14 @@
 """``cuesta tokens``: a ranch's tokens and invitations, one by one."""
 
+from contextlib import suppress
 from typing import Annotated
 
 import typer
 
+from cuesta.cli.common.output import print_warning
 from cuesta.cli.common.session import Columns, Session, api_command
 from cuesta.cli.people.common import DaysOption, DeviceOption, NameArgument, compute_expiry, print_invitation
+from cuesta.client.transport import ClientError
 from cuesta.schema.people import RanchRole, Token, TokenRequest
 
 app = typer.Typer()
@@ -66,5 +69,14 @@ async def list_tokens(session: Session) -> None:
 @api_command
 async def revoke_token(session: Session, token_id: str) -> None:
     """Revoke a token or an invitation, and the tokens, open invitations and own devices that it created."""
-    await (await session.select_ranch()).revoke_token(token_id)
+    ranch = await session.select_ranch()
+    await ranch.revoke_token(token_id)
     session.print_result({"revoked": token_id}, f"Revoked token {token_id}.")
+    with suppress(ClientError):  # The caller can have revoked its own token.
+        async for each in ranch.notifications.list_destinations():
+            if not each.has_access:
+                print_warning(
+                    f"the notifications to {each.id} have ended with the access of {each.person_name}"
+                )
+            elif each.is_withheld:
+                print_warning(f"the notifications to {each.id} are withheld until it is assigned")

@@ -23,10 +23,12 @@ async def accept_invitation(
     current_token_hash: bytes | None = None,
     *,
     confirm_person_change: bool = False,
+    same_name_only: bool = False,
 ) -> TokenRecord | None:
     """Give an invitation its token. Return None if it has another one, or is no longer valid.
 
-    The new token also gets the other ranches of the device's current token.
+    The new token also gets the other ranches of the device's current token. With `same_name_only`, it gets
+    them only if both have the same name.
     """
     async with database.write() as connection:
         await lock_tokens(connection, None)
@@ -41,6 +43,10 @@ async def accept_invitation(
         )
         for record in (TokenRecord(*row) for row in rows):
             await log_token_changes(connection, record.id, "invitation_accepted", [record])
+        if same_name_only and rows:
+            query = "SELECT bool_and(name = $2) FROM tokens WHERE token_hash = $1 AND grants_access(tokens)"
+            if not await connection.fetchval(query, current_token_hash, rows[0]["name"]):
+                current_token_hash = None
         if rows and current_token_hash:
             await _transfer_ranches(connection, current_token_hash, token_hash, code_hash, device_name)
             await _revoke_replaced_tokens(connection, current_token_hash, token_hash)

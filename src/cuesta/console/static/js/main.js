@@ -125,19 +125,32 @@ function showRoute(route) {
 
 function handleHashChange({ oldURL, newURL }) {
   closeDialogs();
-  if (!page?.hasUnsavedChanges?.()) return showLocation();
+  function leaveView() {
+    outbox.hasUnknownOutcome = false;
+    return showLocation();
+  }
+  if (!page?.hasUnsavedChanges?.()) return leaveView();
   // A hash change cannot be cancelled, so the old address is restored until the user has decided.
   history.pushState(null, "", oldURL);
-  confirmAction({
-    title: translate("Discard your changes?"),
-    explanation: translate("What you drew or changed on this page has not been saved."),
-    submitLabel: translate("Discard"),
-    cancelLabel: translate("Keep editing"),
-    onConfirm: () => {
-      history.replaceState(null, "", newURL);
-      return showLocation();
-    },
-  });
+  const texts =
+    outbox.hasPendingRequests || outbox.hasUnknownOutcome
+      ? {
+          title: translate("Leave this page?"),
+          explanation: translate(
+            "A change that you sent may have been saved, or may still be. Leaving does not undo it: check the result.",
+          ),
+          submitLabel: translate("Leave"),
+        }
+      : {
+          title: translate("Discard your changes?"),
+          explanation: translate("What you drew or changed on this page has not been saved."),
+          submitLabel: translate("Discard"),
+        };
+  function onConfirm() {
+    history.replaceState(null, "", newURL);
+    return leaveView();
+  }
+  confirmAction({ ...texts, cancelLabel: translate("Keep editing"), onConfirm });
 }
 
 addEventListener("hashchange", handleHashChange);

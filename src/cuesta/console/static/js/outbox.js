@@ -13,6 +13,8 @@ const DISPLAY_DELAY_MS = 700;
 
 class Outbox {
   #entries = new Set();
+  /** True once a write has ended with an unknown outcome. Leaving the view resets it. */
+  hasUnknownOutcome = false;
 
   get hasPendingRequests() {
     return [...this.#entries].some((entry) => !entry.outcome);
@@ -32,6 +34,7 @@ class Outbox {
       (error) => ({ error }),
     );
     clearTimeout(timer);
+    this.hasUnknownOutcome ||= outcome.error?.code === "outcome_unknown";
     if (origin.isConnected) this.#removeEntry(entry);
     else this.#updateEntry(entry, { isVisible: true, outcome });
     if (outcome.error) throw outcome.error;

@@ -16,6 +16,8 @@ export function getToken() {
   return sessionStorage.getItem(TOKEN_KEY) ?? localStorage.getItem(TOKEN_KEY);
 }
 
+export const getPersistentToken = () => localStorage.getItem(TOKEN_KEY);
+
 export function storeToken(token, isPersistent) {
   sessionStorage.removeItem(TOKEN_KEY);
   sessionStorage.setItem(GENERATION_KEY, getGeneration(localStorage));

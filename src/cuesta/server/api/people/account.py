@@ -77,6 +77,7 @@ async def accept_invitation(
     request: Request,
     device_name: Name | None = None,
     confirm_person_change: bool = False,
+    same_name_only: bool = False,
     current_token: _CurrentToken = None,
     key: IdempotencyKey = None,
 ) -> CreatedToken:
@@ -102,6 +103,7 @@ async def accept_invitation(
         device_name,
         current_token_hash,
         confirm_person_change=confirm_person_change,
+        same_name_only=same_name_only,
     )
     if record is None:
         raise UnauthorizedError("the invitation has already been used", "invitation_used")

@@ -6,7 +6,7 @@ import { createElement, setChildren } from "../dom.js";
 import { joinDetails } from "../format.js";
 import { createChoice, createForm, createInputField, createNameField } from "../forms.js";
 import { translate } from "../i18n.js";
-import { createClient, getToken, parseCredential, storeToken } from "../session.js";
+import { createClient, getPersistentToken, getToken, parseCredential, storeToken } from "../session.js";
 
 const INVITATION_REQUEST_KEY = "cuesta.invitation-request";
 
@@ -64,9 +64,15 @@ export function createInvitationPage(code, onFinished) {
     // The stored key lets this device repeat the request after a lost response, even after a reload.
     const idempotencyKey = localStorage.getItem(INVITATION_REQUEST_KEY) ?? createRandomId();
     localStorage.setItem(INVITATION_REQUEST_KEY, idempotencyKey);
+    // The new token replaces the persistent one. It must not make another person's tab sign-in persistent.
+    const persistentToken = getPersistentToken();
     const options = {
-      headers: { "Idempotency-Key": idempotencyKey, "Current-Token": getToken() ?? "" },
-      query: { device_name: formData.get("name").trim(), confirm_person_change: formData.has("confirm") },
+      headers: { "Idempotency-Key": idempotencyKey, "Current-Token": persistentToken ?? getToken() ?? "" },
+      query: {
+        device_name: formData.get("name").trim(),
+        confirm_person_change: formData.has("confirm"),
+        same_name_only: !persistentToken,
+      },
     };
     const created = await createClient(code)
       .send("POST", ["invitation", "accept"], undefined, options)
@@ -83,7 +89,7 @@ export function createInvitationPage(code, onFinished) {
     createHint(
       translate("The link works once. Accept it on the device and in the browser that you will use."),
     ),
-    getToken() && createHint(translate("This device stays signed in to its other ranches.")),
+    getPersistentToken() && createHint(translate("This device stays signed in to its other ranches.")),
     createForm(
       {
         submitLabel: translate("Accept invitation"),

@@ -102,8 +102,18 @@ function createPersonCard(context, group, person, allDevices) {
   );
 }
 
-/** Return sentences on what else ends, and on what does not, when the `devices` of `person` are revoked. */
-function listConsequences({ session, destinationPoller }, person, devices, allDevices) {
+/** Return `devices` and, recursively, the devices of `person` that they added, except the caller's. */
+function includeAddedDevices(person, devices, callerTokenId) {
+  const ids = devices.map((device) => device.id);
+  const added = person.devices.filter(
+    (other) => ids.includes(other.created_by) && !ids.includes(other.id) && other.id !== callerTokenId,
+  );
+  return added.length ? includeAddedDevices(person, [...devices, ...added], callerTokenId) : devices;
+}
+
+/** Return sentences on what else ends, and on what does not, when `selectedDevices` of `person` are revoked. */
+function listConsequences({ session, destinationPoller }, person, selectedDevices, allDevices) {
+  const devices = includeAddedDevices(person, selectedDevices, session.identity.token_id);
   const created = allDevices
     .filter((other) => devices.some((device) => device.id === other.created_by))
     .filter((other) => other.status === "active" && other.person_id !== person.id)
