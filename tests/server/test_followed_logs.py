@@ -8,10 +8,12 @@ from unittest.mock import Mock
 
 import pytest
 
+from cuesta.domain.airtime import FRAME_CHARGE_DURATION_S
 from cuesta.integrations.errors import NetworkServerError
 from cuesta.lorawan.airtime import DataRate
 from cuesta.lorawan.regions import EU868, Channel
 from cuesta.lorawan.server_records import GatewayLog, LoggedDownlink
+from cuesta.reconciler.airtime.charges import Charges
 from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.server.gateways import followed_logs
@@ -35,12 +37,14 @@ class Node:
         )
         for index in range(UPLINK_COUNT):
             self.account.charge_other_frames(NOW - 40 + 2 * index, MAX_FRAME_S, is_assumed=True)
-        self.ranches = Mock(gateways={"north": Mock(account_use_times={self.account: NOW})})
+        self.ranch = Mock(ranch_id="north", is_active=True)
+        gateways = {"north": Mock(account_use_times={self.account: NOW})}
+        ranches = Mock(gateways=gateways, list_all=lambda: [self.ranch])
         self.stream_counts = Counter()
         self.tasks = BackgroundTasks()
         self._messages = asyncio.Queue()
         server, clock = Mock(follow_gateway_log=self._follow_log), Mock(get_time=lambda _: NOW)
-        self.logs = followed_logs.FollowedLogs(SETTINGS, self.ranches, server, self.tasks, clock)
+        self.logs = followed_logs.FollowedLogs(SETTINGS, ranches, server, self.tasks, clock)
 
     async def _follow_log(self, _ranch_id, _gateway_id):
         self.stream_counts["opened"] += 1
@@ -85,9 +89,19 @@ async def test_a_failed_stream_decides_nothing_and_is_not_opened_again_at_once(n
     assert node.account.get_used_s(NOW) == pytest.approx(UPLINK_COUNT * MAX_FRAME_S)
 
 
-async def test_the_stream_of_an_unused_gateway_is_closed(node):
+async def test_the_stream_is_closed_when_its_ranch_moves_to_another_node(node):
     await node.send_message(GatewayLog(0, NOW, []))
-    node.ranches.gateways.clear()
+    node.ranch.is_active = False
     await node.logs.update_streams()
     await asyncio.sleep(0)
     assert node.stream_counts == {"opened": 1, "closed": 1}
+
+
+@pytest.mark.parametrize(("age_s", "expected_count"), [(30, 1), (700, 0)])
+async def test_recent_assumptions_of_another_node_also_open_the_stream(node, age_s, expected_count):
+    assumptions = node.account.assumptions
+    assumptions.own = Charges()
+    assumptions.others = Charges([(NOW - age_s + FRAME_CHARGE_DURATION_S, MAX_FRAME_S)])
+    await node.logs.update_streams()
+    await asyncio.sleep(0)
+    assert node.stream_counts["opened"] == expected_count

@@ -65,7 +65,6 @@ class Assumptions:
         self.others = Charges()
         self.lost_at = -inf  # All of the limit can have been spent or leased by this time.
         self.measurements: dict[RecordKind, Measurement] = {}
-        self.assumed_at = -inf  # This is the time of the latest own charge.
         self._limit_s = limit_s
         self._list_spent_charges = list_spent_charges
         # This has the time and airtime of each own charge after `_exact_since`.
@@ -80,10 +79,12 @@ class Assumptions:
     def add_charge(self, sent_at: float, airtime_s: float) -> None:
         """`sent_at` is no earlier than the uplink that the frame answers."""
         self.own.add_charge(sent_at + FRAME_CHARGE_DURATION_S, airtime_s)
-        self.assumed_at = max(self.assumed_at, sent_at)
         self._exact_charges.append((sent_at, airtime_s))
         while self._exact_charges[0][0] < sent_at - _EXACT_TIME_DURATION_S:
             self._exact_since = max(self._exact_since, self._exact_charges.popleft()[0])
+
+    def has_charges_since(self, sent_at: float) -> bool:
+        return bool(self._list_assumed_charges(sent_at + FRAME_CHARGE_DURATION_S))
 
     def record_log(self, measurement: Measurement) -> None:
         """A failed read has no `max_charges`. The previous complete log remains a bound, and stays due."""

@@ -44,8 +44,9 @@ class FollowedLogs:
 
     async def update_streams(self) -> None:
         self._accounts = {}
-        for ranch_id, gateways in self._ranches.gateways.items():
-            for account in gateways.account_use_times:
+        # The accounts of an inactive ranch are in use only for moments, and this node sends it nothing.
+        for ranch_id in [each.ranch_id for each in self._ranches.list_all() if each.is_active]:
+            for account in self._ranches.gateways[ranch_id].account_use_times:
                 if self._needs_stream(account, ranch_id):
                     self._accounts.setdefault(account.gateway_id, {})[account] = ranch_id
         for gateway_id, stream in list(self._streams.items()):
@@ -62,7 +63,7 @@ class FollowedLogs:
         return (
             assumptions.log.is_complete
             and assumptions.log.unlisted_since > -inf
-            and assumptions.assumed_at > self._clock.get_time(ranch_id) - _MAX_ASSUMPTION_AGE_S
+            and assumptions.has_charges_since(self._clock.get_time(ranch_id) - _MAX_ASSUMPTION_AGE_S)
         )
 
     async def _follow_log(self, ranch_id: str, gateway_id: str) -> None:
