@@ -3,7 +3,7 @@
 import pytest
 from msgspec import structs
 
-from cuesta.protocol.report import NO_RECEIPT, Report, TelemetrySection, decode_report, encode_report
+from cuesta.protocol.report import NO_RECEIPT, Receipt, Report, TelemetrySection, decode_report, encode_report
 from cuesta.protocol.tags import ReceiptKind
 from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.collars.escapes import record_lost_returns
@@ -224,4 +224,18 @@ async def test_a_lost_uplink_divides_no_escape_from_a_fence_that_is_newer_than_t
     await collar.send_reports("escaped")
     collar.frame_counter += 1
     await collar.send_reports("escaped")
+    assert await collar.get_escape_state() == ("escaped", 1)
+
+
+async def test_a_lost_uplink_divides_no_escape_once_a_move_from_after_the_restore_is_stored(collar):
+    collar.ranch.now += 600
+    await collar.ranch.database.fetch("UPDATE installation SET version_floor = $1", collar.version)
+    edit = await collar.ranch.save([COW_1], create_paddock(2), activate_at=int(collar.ranch.now) + 7200)
+    await start_restored_node(collar)
+    await collar.send_reports("escaped")
+    for _ in range(2):
+        uplink = collar.build_uplink("escaped")
+        report = structs.replace(decode_report(uplink.payload), stored=Receipt(edit.version, b""))
+        await collar.deliver_uplink(structs.replace(uplink, payload=encode_report(report)))
+        collar.frame_counter += 1
     assert await collar.get_escape_state() == ("escaped", 1)

@@ -1,8 +1,10 @@
 """Delayed reports, and the reports of a collar that has left its animal."""
 
 import pytest
+from msgspec import structs
 
 from cuesta.protocol.fence import Fence
+from cuesta.protocol.report import Report, decode_report, encode_report
 from cuesta.storage.collars.registration import retire_collar, update_collar
 from cuesta.storage.collars.transfers import transfer_collar
 from cuesta.storage.plans.submissions import Submission
@@ -181,6 +183,7 @@ async def change_ear_tag(ranch, **options):
 async def test_a_carried_collar_raises_an_escape_only_if_its_ear_tag_can_be_a_correction(
     ranch, herd_id, expected
 ):
+    """In one herd, a correction followed by an escape has the same inputs as a refitting by carrying."""
     collar = await start_tagged_collar(ranch)
     await ranch.save([COW_1], create_paddock(5))
     await change_ear_tag(ranch, herd_id=herd_id)
@@ -230,3 +233,12 @@ async def test_an_escape_from_the_first_fence_after_a_reuse_is_certain(ranch):
     await collar.send_reports("escaped")
     [escape] = await list_escapes(collar)
     assert not escape.is_uncertain
+
+
+async def test_a_reused_collar_without_a_position_keeps_its_alarm_as_uncertain(ranch):
+    """The collar was carried into the due fence, or its new animal broke out. The report shows neither."""
+    collar = await start_reused_collar(ranch)
+    uplink = collar.build_uplink("escaped", position=CENTER)
+    payload = encode_report(Report(active=decode_report(uplink.payload).active))
+    await collar.deliver_uplink(structs.replace(uplink, payload=payload))
+    assert [escape.is_uncertain for escape in await list_escapes(collar)] == [True]

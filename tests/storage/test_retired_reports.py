@@ -142,3 +142,30 @@ async def test_a_slow_clock_stays_proven_after_the_delivery_that_showed_it(ranch
     await retire_cow(ranch)
     await deliver_late_uplinks(ranch, collar.build_uplink("escaped"), delay_s=0)
     assert await list_escapes(collar) == []
+
+
+@pytest.mark.parametrize("was_carried", [False, True])
+async def test_a_slow_clock_without_proof_and_a_backlog_both_raise_an_uncertain_alert(ranch, was_carried):
+    """Both histories have the same webhooks, and only the backlog's escape precedes the retirement."""
+    collar = await start_collar(ranch)
+    collar.frame_counter += 1
+    if was_carried:
+        ranch.now += 600
+        collar.clock_error_s = -600
+    uplinks = [collar.build_uplink(name) for name in ("contained", "contained", "escaped")]
+    assert ranch.now - uplinks[-1].received_at == 600 * was_carried
+    for uplink in uplinks[:-1]:
+        ranch.now = uplink.received_at + 600
+        await collar.deliver_uplink(uplink)
+    await retire_cow(ranch)
+    await deliver_late_uplinks(ranch, uplinks[-1], delay_s=20)
+    assert [escape.is_uncertain for escape in await list_escapes(collar)] == [True]
+
+
+@pytest.mark.xfail(strict=True, reason="The proof of a slow clock gives the error's sign and not its size.")
+async def test_an_escape_counts_in_a_constant_backlog_behind_a_slow_clock(ranch):
+    """The clock is 600 s slow and each webhook is 60 s late, so the escape precedes the retirement."""
+    collar = await start_collar(ranch, clock_error_s=-660)
+    await retire_cow(ranch)
+    await deliver_late_uplinks(ranch, collar.build_uplink("escaped"), delay_s=0)
+    assert len(await list_escapes(collar)) == 1

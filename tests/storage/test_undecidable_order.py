@@ -20,6 +20,12 @@ CASES = {
     "return that a restore has lost": ("Ea1002 restore Ea1004", "Ea1002 Ea1004", "Ea1002 Ia1003 Ea1004"),
     "return between two escapes": ("Ea1002 Ia1 Ea2", "Ia1 Ea1002 Ea2", "Ea1002 Ia1 Ea2"),
     "escape that a restore has lost": ("restore Ea1002 Ea1004", "Ea1002 Ea1004", "Ea1002 Ia1003 Ea1004"),
+    "lost uplink after a restore": (
+        "restore Ea1002 Ea1003 Ea1005",
+        "Ea1002 Ea1003 Ea1005",
+        "Ea1002 Ea1003 Ia1004 Ea1005",
+    ),
+    "return after a crash and a rejoin": ("crash Eb1 Ib2", "Eb1 Ib2", "Ib2 Eb1"),
     "rejoin after a restore": ("restore Ea1002 Eb1", "Ea1002 Eb1", "Ea1002 Ia1003 Eb1"),
 }
 
@@ -31,6 +37,8 @@ async def send_webhooks(driver, webhooks):
             async with driver.ranch.database.write() as connection:
                 await record_lost_returns(connection, driver.ranch.now - 60)
             await start_restored_node(driver)
+        elif name == "crash":
+            await driver.start_node()
         else:
             driver.session_id = {"a": "first", "b": "other"}[name[1]]
             driver.frame_counter = int(name[2:]) - 1
@@ -81,3 +89,27 @@ async def test_a_gap_before_a_crash_raises_a_further_event(collar, has_returned)
     await collar.deliver_uplink(late_uplink)
     assert await collar.get_escape_state() == ("escaped", 2)
     assert all(each.is_uncertain for each in await collar.list_incidents())
+
+
+async def test_a_return_after_a_crash_and_a_rejoin_counts_once_a_challenge_is_answered(collar):  # noqa: F811
+    await send_webhooks(collar, "crash Eb1")
+    await collar.prove_return()
+    assert await collar.get_escape_state() == ("contained", 1)
+
+
+@pytest.mark.parametrize("is_replay", [False, True])
+async def test_an_invisible_counter_reset_hides_an_escape_only_until_its_next_report(collar, is_replay):  # noqa: F811
+    """The inside report is a return after a lost uplink, or a restamped replay of one that a crash erased.
+
+    In the second history the counter was reset, and no uplink arrived until it had passed the stored one.
+    """
+    await send_webhooks(collar, "Ib1")
+    collar.frame_counter = 3
+    inside_uplink = collar.build_uplink()
+    if is_replay:
+        collar.reconciler.handle_event(inside_uplink, collar.ranch.now)
+    await send_webhooks(collar, "crash Eb2")
+    await collar.replay_uplinks([inside_uplink], interval_s=60)
+    assert await collar.get_escape_state() == ("contained", 1)
+    await send_webhooks(collar, "Eb3" if is_replay else "Ib5")
+    assert (await collar.get_status()).containment == ("escaped" if is_replay else "contained")

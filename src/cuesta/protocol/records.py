@@ -136,7 +136,7 @@ class ContainmentReport(Struct, frozen=True, gc=False, array_like=True):
     timestamp: float = 0.0  # This time is on the network server's clock.
     arrived_at: float = 0.0
     is_answer: bool = False  # It answers a challenge, so it follows each escaped report that arrived earlier.
-    may_be_lost_report: bool = False  # It can be a replay of a report that a restore has lost.
+    may_be_lost_report: bool = False  # It can be a replay of a report that a restore or a crash has lost.
     fence_fingerprint: int | None = None  # This is None if the fence of `version` was unknown.
     returns_known_since: float = 0.0  # The backend can have accepted and forgotten earlier inside reports.
     may_be_carried: bool = False  # A reused collar can have left this fence without its present animal.

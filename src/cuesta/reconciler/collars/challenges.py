@@ -54,6 +54,7 @@ def build_liveness_challenge(collar: CollarState, now: float) -> bytes | None:
         and (
             collar.order.may_be_replay
             or collar.order.may_be_lost_uplink
+            or collar.order.may_be_unsaved_uplink
             or collar.observation.needs_challenge
         )
         and active is not None

@@ -18,7 +18,7 @@ from cuesta.domain.report_order import (
 from cuesta.lorawan.events import Uplink
 from cuesta.protocol.fence import Point, add_points, subtract_points
 from cuesta.protocol.records import MAX_FRAME_GAP, Arrival
-from cuesta.protocol.report import ActiveSection, Containment, Report
+from cuesta.protocol.report import ActiveSection, Containment, Receipt, Report
 from cuesta.reconciler.collars.challenges import has_proven_liveness, may_precede_restore
 from cuesta.reconciler.collars.reports import build_containment_report
 from cuesta.reconciler.collars.state import CollarState
@@ -44,6 +44,9 @@ def observe_latest_report(
     if not observation.first_arrived_at:
         observation.first_arrived_at = now
         observation.first_frame_counter = uplink.frame_counter
+        # Only an uplink that continues the stored order is above all that the previous owner has not saved.
+        if not frame_gap and collar.record.uplink_order and collar.record.confirmed_version:
+            order.max_unsaved_frame_counter = order.max_frame_counter + MAX_FRAME_GAP
     if order.lost_frame_count and observation.live_since == math.inf and has_proven_liveness(collar):
         observation.live_since = order.reported_at
     earliest_time = timestamp if timestamp < now else now
@@ -75,7 +78,7 @@ def observe_latest_report(
         is_escaping = active.containment is Containment.ESCAPED or collar.record.is_escaped
         is_late_walk = delay_s > MAX_WEBHOOK_LATENCY_S and active.containment is Containment.NOT_ENTERED
         if is_escaping or is_late_walk or observation.unsaved_reports or now >= order.next_return_at:
-            _log_report(collar, uplink, active, position, arrival, order.reported_at, now)
+            _log_report(collar, uplink, active, report.stored, position, arrival, order.reported_at, now)
         if may_precede_reset and order.possible_returns:
             observation.add_unsaved_report(order.possible_returns[-1])
 
@@ -125,13 +128,14 @@ def observe_earlier_report(collar: CollarState, uplink: Uplink, report: Report, 
         reported_at = order.choose_next_time(timestamp, now)
         if reported_at != timestamp:
             order.reported_at = reported_at  # The next report must follow it, whatever its timestamp.
-    _log_report(collar, uplink, report.active, position, arrival, reported_at, now)
+    _log_report(collar, uplink, report.active, report.stored, position, arrival, reported_at, now)
 
 
 def _log_report(
     collar: CollarState,
     uplink: Uplink,
     active: ActiveSection,
+    stored: Receipt | None,
     position: Point | None,
     arrival: Arrival,
     reported_at: float,
@@ -145,7 +149,10 @@ def _log_report(
     timestamp = uplink.received_at + (order.clock_offset_s if arrival in (Arrival.OLD, Arrival.LATE) else 0)
     has_other_time = abs(reported_at - timestamp) > MAX_WEBHOOK_LATENCY_S
     fence = collar.find_fence(active.receipt.version)
-    may_be_lost_report = order.may_be_lost_uplink and active.receipt.version <= collar.record.version_floor
+    max_version = max(active.receipt.version, stored.version if stored else 0)
+    may_be_lost_report = order.may_be_lost_uplink and max_version <= collar.record.version_floor
+    # An escaped report is committed before its webhook succeeds, so a previous owner has saved it.
+    may_be_unsaved_report = order.may_be_unsaved_uplink and active.containment is not Containment.ESCAPED
     report = structs.replace(
         build_containment_report(uplink, active, position, arrival, now),
         is_time_estimated=has_other_time and arrival is not Arrival.HIGHEST,
@@ -153,7 +160,7 @@ def _log_report(
         may_precede_lost_return=may_be_lost_report and _may_be_lost_replay(collar, reported_at, now),
         returns_known_since=_find_known_returns_start(collar, uplink, now),
         is_answer=arrival in (Arrival.HIGHEST, Arrival.LATEST) and has_proven_liveness(collar),
-        may_be_lost_report=may_be_lost_report,
+        may_be_lost_report=may_be_lost_report or may_be_unsaved_report,
         fence_fingerprint=fence.fingerprint if fence else None,
         has_slow_clock=order.has_slow_clock(now - uplink.received_at),
     )

@@ -68,6 +68,13 @@ class UplinkOrder(Struct, gc=False, array_like=True):
     malformed_score: int = 0  # `credibility` keeps this measure of doubt about the session key.
     # This is the age of a timestamp that no backlog can explain, or 0 if the clock is not known to be slow.
     slow_clock_s: float = 0.0
+    # A previous owner can have accepted uplinks up to this counter before a restart, and not saved them.
+    max_unsaved_frame_counter: int = -1
+
+    @property
+    def may_be_unsaved_uplink(self) -> bool:
+        """Return whether the latest uplink can be a replay of one that a previous owner has not saved."""
+        return self.frame_counter <= self.max_unsaved_frame_counter
 
     @property
     def may_be_lost_uplink(self) -> bool:
@@ -142,6 +149,8 @@ class UplinkOrder(Struct, gc=False, array_like=True):
         if frame_gap != 1:
             self.next_return_at = 0
         if session != self.session:
+            if self.is_new_session(session):
+                self.max_unsaved_frame_counter = -1
             self.ended_sessions = (self.session, *self.ended_sessions)[:_ENDED_SESSION_COUNT]
             ended_counters = self.max_frame_counter, *self.ended_frame_counters
             self.ended_frame_counters = ended_counters[:_ENDED_SESSION_COUNT]
