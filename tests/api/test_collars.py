@@ -109,3 +109,13 @@ async def test_the_cooperative_view_lists_queues_gateways_and_nodes(server, ranc
         gateway_ids = [load.gateway_id async for load in client.list_gateways() if load.ranch_id == ranch.id]
         addresses = [node.address async for node in client.list_nodes()]
     assert (queue_lengths[ranch.id], gateway_ids, addresses) == (3, ["busy", "idle"], ["node:1"])
+
+
+async def test_a_write_to_an_ear_tag_with_a_slash_can_be_repeated_with_its_key(ranch):
+    await ranch.send_request("PATCH", f"/collars/{ranch.dev_euis[0]}", {"animal_id": "24/017"})
+    replacement = CollarReplacement(dev_eui=allocate_dev_euis(1)[0])
+    for _ in range(2):
+        collar = await ranch.client.replace_collar("24/017", replacement, idempotency_key="replacement")
+        assert collar.dev_eui == replacement.dev_eui
+    for _ in range(2):
+        await ranch.client.retire_collar("24/017", idempotency_key="retirement")

@@ -235,3 +235,12 @@ async def test_wait_for_a_test_message_ends(ranch, run_command, monkeypatch):
     await create_resources(ranch, is_staff=False, is_released=False)
     options = f"--url {ranch.server.url} --token {ADMIN_TOKEN} --ranch {ranch.id}"
     assert "still queued" in await run_command(f"notifications test a {options}", 1)
+
+
+async def test_an_unanswered_preview_is_not_said_to_be_saved(server, ranch, run_command):
+    with Proxy(server.url, lambda method, *_: "forward" if method == "GET" else "drop_response") as proxy:
+        options = f"--url {proxy.url} --token {ranch.token} --retry-timeout 0"
+        errors = await run_command(f"move heifers --geometry west.json --dry-run {options}", 1)
+        proxy.shutdown()
+    assert proxy.log[-1][0] == "POST"
+    assert "saved" not in errors

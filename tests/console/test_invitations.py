@@ -86,3 +86,30 @@ def test_revocation_of_a_device_that_added_the_others_says_that_notifications_en
     phone.keyboard.press("Escape")
     click_button(phone.locator(".row", has_text="Lost phone"), "Revoke")
     expect(phone.get_by_role("dialog")).to_contain_text("Their notifications end: eva")
+
+
+@pytest.mark.parametrize("next_step", ["wait", "go_back", "other_link"])
+def test_a_lost_acceptance_keeps_the_devices_first_ranch(backend, ranch, phone, next_step):
+    def drop_response(route):
+        route.fetch()
+        route.abort()
+
+    second = ConsoleRanch(backend, phone.request)
+    accept_invitation(ranch, phone, "Luis")
+    phone.route("**/invitation/accept*", drop_response, times=1 if next_step == "wait" else None)
+    phone.goto(
+        f"{ranch.console_url}#invitation={second.call_api('POST', '/invitations', name='Luis')['code']}"
+    )
+    click_button(phone, "Accept invitation")
+    if next_step != "wait":
+        click_button(phone, "Stop")
+        expect(phone.get_by_role("alert")).to_contain_text("may or may not have been saved")
+        phone.unroute_all(behavior="wait")
+    if next_step == "go_back":
+        click_button(phone, "Go back")
+        expect(phone.get_by_text("Accept again to finish it")).to_be_visible()
+        click_button(phone, "Accept invitation")
+    elif next_step == "other_link":
+        accept_invitation(second, phone, "Luis")
+    expect(phone.get_by_role("banner")).to_contain_text("Luis (Farmer)")
+    assert list_persistent_ranches(ranch, phone) == {ranch.id, second.id}

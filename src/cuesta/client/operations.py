@@ -3,12 +3,9 @@
 from collections.abc import Iterable
 
 from cuesta.client.resource import Resource
-from cuesta.domain.ear_tags import normalize_ear_tag
-from cuesta.schema.base import Page
 from cuesta.schema.changes import ChangeResult
 from cuesta.schema.collars import (
     ChangedCollar,
-    Collar,
     CollarRegistration,
     CollarReplacement,
     CollarTransfer,
@@ -130,25 +127,23 @@ class PlanOperations:
     async def update_collar(
         self, dev_eui: str, update: CollarUpdate, *, idempotency_key: str | None = None
     ) -> ChangedCollar:
-        return await (await self._locate_collar(dev_eui)).write(
-            "PATCH", update, ChangedCollar, idempotency_key
-        )
+        return await self._locate_collar(dev_eui).write("PATCH", update, ChangedCollar, idempotency_key)
 
     async def replace_collar(
         self, dev_eui: str, replacement: CollarReplacement, *, idempotency_key: str | None = None
     ) -> ChangedCollar:
-        return await (await self._locate_collar(dev_eui) / "replace").write(
+        return await (self._locate_collar(dev_eui) / "replace").write(
             "POST", replacement, ChangedCollar, idempotency_key
         )
 
     async def transfer_collar(
         self, dev_eui: str, transfer: CollarTransfer, *, idempotency_key: str | None = None
     ) -> TransferredCollar:
-        resource = await self._locate_collar(dev_eui) / "transfer"
+        resource = self._locate_collar(dev_eui) / "transfer"
         return await resource.write("POST", transfer, TransferredCollar, idempotency_key)
 
     async def retire_collar(self, dev_eui: str, *, idempotency_key: str | None = None) -> AssessedResult:
-        return await (await self._locate_collar(dev_eui)).delete_with_warnings(idempotency_key)
+        return await self._locate_collar(dev_eui).delete_with_warnings(idempotency_key)
 
     async def put_feature(
         self,
@@ -167,10 +162,6 @@ class PlanOperations:
     ) -> AssessedResult:
         return await (self._root / COLLECTION_PATHS[kind] / feature_id).delete_with_warnings(idempotency_key)
 
-    async def _locate_collar(self, name: str) -> Resource:
-        collars = self._root / "collars"
-        if "/" in name:  # No path segment can contain one.
-            async for collar in collars.iterate(Page[Collar], search=name):
-                if normalize_ear_tag(collar.animal_id or "") == normalize_ear_tag(name):
-                    return collars / collar.dev_eui
-        return collars / name
+    def _locate_collar(self, name: str) -> Resource:
+        """The server resolves an ear tag, so that a repeated write has the same path."""
+        return (self._root / "collars").select_child(name, allows_slash=True)

@@ -103,10 +103,10 @@ class RanchClient(PlanOperations):
         return await (self._root / "imports" / "collars").upload(content, CollarImportResult, **query)
 
     async def get_collar(self, dev_eui: str) -> Collar:
-        return await (await self._locate_collar(dev_eui)).get(Collar)
+        return await self._locate_collar(dev_eui).get(Collar)
 
     async def get_delivery_trace(self, dev_eui: str) -> DeliveryTrace:
-        return await (await self._locate_collar(dev_eui) / "trace").get(DeliveryTrace)
+        return await (self._locate_collar(dev_eui) / "trace").get(DeliveryTrace)
 
     async def get_collar_changes(self, cursor: str | None = None, limit: int | None = None) -> CollarChanges:
         return await (self._root / "collar-changes").get(CollarChanges, cursor=cursor, limit=limit)
@@ -146,7 +146,7 @@ class RanchClient(PlanOperations):
         return await (self._root / "herds" / herd_id / "plan").get(Plan)
 
     async def get_collar_plan(self, dev_eui: str) -> CollarPlan:
-        return await (await self._locate_collar(dev_eui) / "plan").get(CollarPlan)
+        return await (self._locate_collar(dev_eui) / "plan").get(CollarPlan)
 
     async def get_release(self) -> Release:
         return await (self._root / "release").get(Release)

@@ -22,8 +22,11 @@ class Resource:
     write_query: Mapping[str, object] = field(default_factory=dict)
 
     def __truediv__(self, segment: str) -> "Resource":
+        return self.select_child(segment)
+
+    def select_child(self, segment: str, *, allows_slash: bool = False) -> "Resource":
         # Even when escaped, these segments would address another resource.
-        if segment in ("", ".", "..") or "/" in segment:
+        if segment in ("", ".", "..") or ("/" in segment and not allows_slash):
             raise InvalidArgumentError(f"{segment!r} is not a valid id")
         return replace(self, path=f"{self.path}/{quote(segment, safe='')}")
 

@@ -81,7 +81,7 @@ class Request:
 
     @property
     def is_saving(self) -> bool:
-        is_computation = self.method == "POST" and self.path.endswith("/strips")
+        is_computation = self.method == "POST" and self.path.endswith(("/strips", "/dry-run"))
         return self.method != "GET" and self.query.get("dry_run") != "true" and not is_computation
 
 

@@ -44,6 +44,8 @@ async function openSession(token) {
     if (tokens.getToken() !== token) return synchronizeSession();
     // The operator can reinstate a suspended token, and this device has its only copy.
     if (error.code === "token_suspended") return showSignedOutPage(() => createFailurePage(error, showLocation));
+    const code = token === tokens.getPersistentToken() && tokens.getPendingInvitation();
+    if (code) return location.replace(`#invitation=${code}`);
     // A database that has yet to be restored does not know the token.
     if (!error.parameters.is_unknown) tokens.removeToken(token);
     showSignedOutPage(() => createSignInPage(showLocation, error));

@@ -7,6 +7,7 @@ import { ApiClient, createRandomId } from "./api.js";
 
 const TOKEN_KEY = "cuesta.token";
 const GENERATION_KEY = "cuesta.generation";
+const PENDING_INVITATION_KEY = "cuesta.pending-invitation";
 const INVITATION_PREFIX = "invitation_";
 
 const getGeneration = (storage) => storage.getItem(GENERATION_KEY) ?? "";
@@ -18,7 +19,16 @@ export function getToken() {
 
 export const getPersistentToken = () => localStorage.getItem(TOKEN_KEY);
 
+/** An unanswered acceptance can have ended the stored token, and only its repetition returns the new one. */
+export const getPendingInvitation = () => localStorage.getItem(PENDING_INVITATION_KEY);
+
+export function setPendingInvitation(code) {
+  if (code) localStorage.setItem(PENDING_INVITATION_KEY, code);
+  else localStorage.removeItem(PENDING_INVITATION_KEY);
+}
+
 export function storeToken(token, isPersistent) {
+  if (isPersistent) setPendingInvitation(null);
   sessionStorage.removeItem(TOKEN_KEY);
   sessionStorage.setItem(GENERATION_KEY, getGeneration(localStorage));
   (isPersistent ? localStorage : sessionStorage).setItem(TOKEN_KEY, token);
@@ -32,6 +42,7 @@ export function removeToken(token) {
 }
 
 export function removeAllTokens() {
+  setPendingInvitation(null);
   localStorage.setItem(GENERATION_KEY, createRandomId());
   for (const storage of [sessionStorage, localStorage]) storage.removeItem(TOKEN_KEY);
 }

@@ -6,7 +6,16 @@ import { createElement, setChildren } from "../dom.js";
 import { joinDetails } from "../format.js";
 import { createChoice, createForm, createInputField, createNameField } from "../forms.js";
 import { translate } from "../i18n.js";
-import { createClient, getPersistentToken, getToken, parseCredential, storeToken } from "../session.js";
+import { outbox } from "../outbox.js";
+import {
+  createClient,
+  getPendingInvitation,
+  getPersistentToken,
+  getToken,
+  parseCredential,
+  setPendingInvitation,
+  storeToken,
+} from "../session.js";
 
 const INVITATION_REQUEST_KEY = "cuesta.invitation-request";
 
@@ -48,6 +57,30 @@ export function createSignInPage(onSignedIn, error) {
   );
 }
 
+/** Accept an invitation and store its token. `origin` is an element of the page. */
+async function exchangeCode(code, query, origin) {
+  // The stored key lets this device repeat the request after a lost response, even after a reload.
+  const idempotencyKey = localStorage.getItem(INVITATION_REQUEST_KEY) ?? createRandomId();
+  localStorage.setItem(INVITATION_REQUEST_KEY, idempotencyKey);
+  // The new token replaces the persistent one. It must not make another person's tab sign-in persistent.
+  const persistentToken = getPersistentToken();
+  const request = {
+    path: ["invitation", "accept"],
+    query: { ...query, same_name_only: !persistentToken },
+    headers: { "Current-Token": persistentToken ?? getToken() ?? "" },
+    idempotencyKey,
+  };
+  if (persistentToken) setPendingInvitation(code);
+  const label = translate("Accept invitation");
+  const created = await outbox.saveOnce(createClient(code), request, label, origin).catch((error) => {
+    if (error.status === 401 || error.refusesEarlierAttempts) setPendingInvitation(null);
+    throw error;
+  });
+  storeToken(created.token, true);
+  localStorage.removeItem(INVITATION_REQUEST_KEY);
+  return created;
+}
+
 /** An invitation works once, so accepting it takes a button: a chat's link preview must not use it up. */
 export function createInvitationPage(code, onFinished) {
   const confirmation = createElement("div");
@@ -61,24 +94,15 @@ export function createInvitationPage(code, onFinished) {
   }
 
   async function acceptInvitation(formData) {
-    // The stored key lets this device repeat the request after a lost response, even after a reload.
-    const idempotencyKey = localStorage.getItem(INVITATION_REQUEST_KEY) ?? createRandomId();
-    localStorage.setItem(INVITATION_REQUEST_KEY, idempotencyKey);
-    // The new token replaces the persistent one. It must not make another person's tab sign-in persistent.
-    const persistentToken = getPersistentToken();
-    const options = {
-      headers: { "Idempotency-Key": idempotencyKey, "Current-Token": persistentToken ?? getToken() ?? "" },
-      query: {
-        device_name: formData.get("name").trim(),
-        confirm_person_change: formData.has("confirm"),
-        same_name_only: !persistentToken,
-      },
-    };
-    const created = await createClient(code)
-      .send("POST", ["invitation", "accept"], undefined, options)
-      .catch(offerConfirmation);
-    storeToken(created.token, true);
-    localStorage.removeItem(INVITATION_REQUEST_KEY);
+    const query = { device_name: formData.get("name").trim() };
+    const pendingCode = getPendingInvitation();
+    if (pendingCode && pendingCode !== code) {
+      await exchangeCode(pendingCode, query, confirmation).catch((error) => {
+        if (getPendingInvitation()) throw error;
+      });
+    }
+    query.confirm_person_change = formData.has("confirm");
+    const created = await exchangeCode(code, query, confirmation).catch(offerConfirmation);
     await onFinished(created.ranch_id);
   }
 
@@ -87,7 +111,9 @@ export function createInvitationPage(code, onFinished) {
   return createCardPage(
     translate("You are invited to Cuesta"),
     createHint(
-      translate("The link works once. Accept it on the device and in the browser that you will use."),
+      getPendingInvitation() === code
+        ? translate("Your earlier attempt got no answer. Accept again to finish it.")
+        : translate("The link works once. Accept it on the device and in the browser that you will use."),
     ),
     getPersistentToken() && createHint(translate("This device stays signed in to its other ranches.")),
     createForm(
@@ -99,6 +125,7 @@ export function createInvitationPage(code, onFinished) {
       createNameField(translate("Name of this device"), { value: joinDetails(deviceKind, system) }),
       confirmation,
     ),
+    outbox.createRegion(),
   );
 }
 
