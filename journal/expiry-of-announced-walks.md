@@ -19,3 +19,11 @@ end of a pen.
 ## Test
 
 `tests/plans/test_unfenced_warnings.py`, `test_warning_of_a_completed_walk_does_not_suppress_the_event_of_a_later_one`.
+
+## A collar that missed the warned move
+
+Seed 54000459 of the model-based test found the same mistake once more. A collar missed a move of which an edit had warned, and was
+then penned. Its unfenced walk out of the pen raised no event, because it had never confirmed that move, so the warning still
+counted. A warning now also expires once the collar has confirmed another fence that a farmer saved after it. If that fence only
+repeats the earlier origin, the walk raises an event although it was announced. The test is
+`tests/model/sequences/warning-of-a-missed-move-54000459.jsonl`.

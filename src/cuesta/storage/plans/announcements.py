@@ -8,7 +8,8 @@ from cuesta.storage.connection.database import Connection
 from cuesta.storage.ranches.transactions import LockedRanch
 
 # A warning expires once the collar has confirmed the move's fence and then another one. An undo or the end of
-# a pen can make the same move due again, but that is another walk.
+# a pen can make the same move due again, but that is another walk. So is a walk from a fence that a farmer
+# saved after the warning, even if the collar has missed the move before it.
 _SELECT_ANNOUNCED_COLLARS = """
     WITH announced AS (
         SELECT dev_eui COLLATE "C", max(saved_at) AS saved_at
@@ -18,6 +19,10 @@ _SELECT_ANNOUNCED_COLLARS = """
     SELECT dev_eui FROM announced a WHERE (
         SELECT min(r.version) FILTER (WHERE confirmed.fence = reported.fence)
             < max(r.version) FILTER (WHERE confirmed.fence <> reported.fence)
+            OR bool_or(
+                confirmed.fence <> reported.fence AND confirmed.kind = 'fence'
+                    AND confirmed.saved_at > a.saved_at
+            )
         FROM contacts c JOIN receipts r USING (dev_eui),
             find_assignment(a.dev_eui, reported_version) AS active JOIN edits reported USING (edit_id),
             find_assignment(a.dev_eui, r.version) AS earlier JOIN edits confirmed USING (edit_id)
