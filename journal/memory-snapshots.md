@@ -43,6 +43,13 @@ Delaying the standbys' Patroni reproduced that. The demotion restarted the forme
 yet promoted, streamed from it, overwrote its own WAL, and crashed in the promotion. A detected rollback now leaves a file in the data
 directory, with which a restart keeps the rules. The copy removes that file.
 
+## The lease went to a standby that lacked commits
+
+A developer's test stopped one standby, saved more rows, and then resumed the snapshot with only that standby running. Its WAL exposed
+the rollback, so it got the lease, and the rows on the other standby were lost. With one standby absent, the lease now goes only to one
+that etcd's sync key named last. The resumed Patroni empties that key within a second, so its earlier revisions are read. Otherwise
+writes wait for the absent machine. Standbys are also compared only once they have replayed all their WAL.
+
 ## Cost and limits
 
 A standby reconnects up to 0.5 s later. If the other machine is silent, two or three probes of 3 s each time out first, and writes wait.
@@ -50,11 +57,11 @@ A returning standby's first connection can be refused, and Patroni repeats it. `
 
 A snapshot that was taken while a standby was admitted, as during its copy, still lets that standby overwrite its WAL. No rule on the
 primary can prevent that, because the state that admits a connection once admits it again after a rollback. It needs the check on the
-standby that the table rejects. Also unprotected are a rollback while no standby with the later WAL answers, and a crash of the resumed
-machine between the handover and the start of its copy.
+standby that the table rejects. Also unprotected is a rollback while no standby with any later WAL answers. The primary and the
+other standby then have the same disks as after a plain failure of the absent one, which must not stop writes.
 
 ## Tests
 
 `tests/cluster/test_memory_snapshot.py` imitates the snapshot: it starts the server from an old disk image, and lets Patroni adopt it
-without the check. It lost acknowledged rows before. The snapshot during an admission is an expected failure there.
+without the check. It lost acknowledged rows before. These two cases are expected failures there.
 No real hypervisor was tried.

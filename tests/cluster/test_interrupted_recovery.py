@@ -8,6 +8,7 @@ from cuesta.cluster.tasks import run_concurrently, wait_until
 from cuesta.deploy.configuration import render_template
 from cuesta.deploy.files import write_private_file
 from cuesta.deploy.probes import query_condition, query_value
+from cuesta.deploy.recovery.replication_guard import ROLLBACK_FILE
 from tests.support.cluster import RowWriter, find_roles, restore_disk_image, take_disk_image
 from tests.support.database_faults import (
     BALLAST_ROW_COUNT,
@@ -131,3 +132,13 @@ async def test_failed_rewind_keeps_the_data_unless_it_has_changed_a_file(tmp_pat
     process = await asyncio.create_subprocess_exec("sh", "-c", script, cwd=tmp_path)
     assert await process.wait() == 1
     assert (tmp_path / "data/table").exists() == is_kept
+
+
+async def test_rolled_back_data_is_not_rewound(tmp_path):
+    (tmp_path / "data").mkdir()
+    (marker_path := tmp_path / "data" / ROLLBACK_FILE).touch()
+    write_private_file(tmp_path / "pg_rewind", "#!/bin/sh\nexit 0")
+    script = render_template("pg_rewind.sh", bin_directory=tmp_path, state_directory=tmp_path)
+    process = await asyncio.create_subprocess_exec("sh", "-c", script, cwd=tmp_path)
+    assert await process.wait() == 1
+    assert marker_path.exists()

@@ -27,6 +27,17 @@ async def wait_until_guarded(primary):
     )
 
 
+async def wait_for_rows(node, writer):
+    query = f"SELECT array_agg(id) @> '{set(writer.acknowledged_at)}' FROM rows"
+    await wait_until("the former primary has every row", lambda: query_condition(node.superuser_url, query))
+
+
+async def stop_standby(primary, standby):
+    await standby.kill()
+    query = f"SELECT strpos(current_setting('synchronous_standby_names'), '{standby.name}') = 0"
+    await wait_until("the standby is not synchronous", lambda: query_condition(primary.superuser_url, query))
+
+
 @pytest.mark.parametrize("has_maintenance", [True, False])
 async def test_standbys_reconnect_to_a_primary_that_was_not_rolled_back(store, monkeypatch, has_maintenance):
     if not has_maintenance:
@@ -45,20 +56,22 @@ async def test_standbys_reconnect_to_a_primary_that_was_not_rolled_back(store, m
         assert await store.database.find_primary() == index
 
 
-async def test_a_former_primary_ends_its_refusal_once_another_node_is_promoted(store):
+async def test_a_former_primary_is_copied_and_ends_its_refusal_once_another_node_is_promoted(store):
     _, standby, _ = (store.database.nodes[index] for index in await find_roles(store.database))
     data_directory = standby.directory / "data"
     marker_path = data_directory / replication_guard.ROLLBACK_FILE
     data_directory.with_name(replication_guard.RULES_FILE).write_text("host replication all all reject\n")
     await query_value(standby.superuser_url, "SELECT pg_reload_conf()")
+    (diverged_path := data_directory / "diverged").touch()
     marker_path.touch()
 
-    async def is_marker_removed():
-        return not marker_path.exists()
+    async def is_refusal_ended():
+        query = f"SELECT NOT ({replication_guard.IS_REFUSING})"
+        return not marker_path.exists() and await query_condition(standby.superuser_url, query)
 
     async with asyncio.timeout(3 * OBSERVATION_TIME_S):
-        await wait_until("the marker is removed", is_marker_removed)
-    assert await query_condition(standby.superuser_url, f"SELECT NOT ({replication_guard.IS_REFUSING})")
+        await wait_until("the marker and the rules are removed", is_refusal_ended)
+    assert not diverged_path.exists()
 
 
 async def resume_snapshot(node, image_directory):
@@ -91,8 +104,59 @@ async def test_primary_that_resumes_from_a_snapshot_loses_no_commit(store, tmp_p
         await writer.wait_for_commits()
         await standby.start()
         await store.database.wait_until_healthy()
-    query = f"SELECT array_agg(id) @> '{set(writer.acknowledged_at)}' FROM rows"
-    await wait_until("the former primary has every row", lambda: query_condition(node.superuser_url, query))
+    await wait_for_rows(node, writer)
+
+
+async def test_primary_that_resumes_after_a_failover_is_copied_again(store, tmp_path):
+    """Its own WAL since the snapshot ends before the fork, so Patroni sees no reason for a rewind."""
+    node = store.database.nodes[await store.database.find_primary()]
+    async with RowWriter(store.database) as writer:
+        await take_disk_image(node, tmp_path / "image")
+        await query_value(
+            node.superuser_url, "SELECT pg_logical_emit_message(true, '', repeat('x', 1000000))"
+        )
+        await writer.wait_for_commits()
+        await node.kill()
+        await writer.wait_for_commits()
+        await resume_snapshot(node, tmp_path / "image")
+    await wait_for_rows(node, writer)
+    await store.database.wait_until_healthy()
+
+
+async def test_rolled_back_primary_waits_for_the_last_synchronous_standby(store, tmp_path):
+    node, lagging, complete = (store.database.nodes[index] for index in await find_roles(store.database))
+    async with RowWriter(store.database) as writer:
+        await wait_until_guarded(node)
+        await take_disk_image(node, tmp_path / "image")
+        await writer.wait_for_commits()
+        await stop_standby(node, lagging)
+        await writer.wait_for_commits()
+        await asyncio.gather(node.kill(), complete.kill())
+        await lagging.start()
+        await resume_snapshot(node, tmp_path / "image")
+        await complete.start()
+        await writer.wait_for_commits()
+        assert not await writer.find_lost_rows()
+    await wait_for_rows(node, writer)
+
+
+@mark_open_bug()
+async def test_snapshot_that_only_a_stopped_standby_contradicts_loses_no_commit(tmp_path):
+    """This test has its own cluster, because it leaves a standby with unknown WAL."""
+    async with LocalCluster(ClusterConfig(tmp_path / "cluster", node_count=0)) as cluster:
+        nodes = cluster.database.nodes
+        node, lagging, complete = (nodes[index] for index in await find_roles(cluster.database))
+        async with RowWriter(cluster.database) as writer:
+            await stop_standby(node, lagging)
+            await wait_until_guarded(node)
+            await take_disk_image(node, tmp_path / "image")
+            await writer.wait_for_commits()
+            await asyncio.gather(node.kill(), complete.kill())
+            await lagging.start()
+            await resume_snapshot(node, tmp_path / "image")
+            await writer.wait_for_commits()
+            lost_ids = await writer.find_lost_rows()
+    assert_no_violations([f"{len(lost_ids)} acknowledged rows are lost"] if lost_ids else [])
 
 
 async def test_demoted_primary_overwrites_no_wal_before_the_promotion(store, tmp_path, monkeypatch):

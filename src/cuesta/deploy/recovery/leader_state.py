@@ -31,8 +31,16 @@ class LeaderState:
         return dict(json.loads(self.values[key] or "{}"))
 
     def list_synchronous_standbys(self) -> list[str]:
-        names: str | None = self.get_object("sync").get("sync_standby")
-        return names.split(",") if names else []
+        return _parse_standbys(self.values["sync"])
+
+    async def fetch_last_synchronous_standbys(self, client: Client) -> list[str]:
+        """Return those of the latest revision that names any, or none if etcd has compacted that revision."""
+        names, revision = self.list_synchronous_standbys(), self.revisions["sync"]
+        while not names and revision:
+            request = {"key": encode_key("sync"), "revision": revision - 1}
+            value, revision = _decode_entry(await fetch_json(client, f"{self.api_url}/kv/range", request))
+            names = _parse_standbys(value)
+        return names
 
     async def compare_and_set(self, client: Client, changes: Changes) -> bool:
         """Apply `changes` atomically, unless any key has changed since the read."""
@@ -80,15 +88,24 @@ async def fetch_leader_state(client: Client, etcd_addresses: list[str]) -> Leade
         if result := await fetch_json(client, f"{url}/kv/txn", {"success": requests}):
             values, revisions = {}, {}
             for key, response in zip(keys, result["responses"], strict=True):
-                [entry] = response["response_range"].get("kvs", [{}])
-                values[key] = base64.b64decode(entry.get("value", "")).decode()
-                revisions[key] = int(entry.get("mod_revision", 0))
+                values[key], revisions[key] = _decode_entry(response["response_range"])
             return LeaderState(url, values, revisions)
     return None
 
 
 def encode_key(key: Key) -> str:
     return _encode_text(KEY_PREFIX + key)
+
+
+def _decode_entry(range_response: dict[str, Any]) -> tuple[str, int]:
+    """Return the key's value and revision."""
+    [entry] = range_response.get("kvs", [{}])
+    return base64.b64decode(entry.get("value", "")).decode(), int(entry.get("mod_revision", 0))
+
+
+def _parse_standbys(sync_value: str) -> list[str]:
+    names: str | None = json.loads(sync_value or "{}").get("sync_standby")
+    return names.split(",") if names else []
 
 
 def _build_put(key: Key, value: str, **options: str) -> dict[str, Any]:

@@ -6,6 +6,7 @@ that state. It admits one only after comparing the standbys' WAL with its own (j
 """
 
 import asyncio
+from contextlib import suppress
 from itertools import compress
 from pathlib import Path
 from typing import Any
@@ -14,10 +15,11 @@ from urllib.parse import urlsplit
 import structlog
 
 from cuesta.deploy.probes import Client, fetch_body, query_condition, query_value
-from cuesta.deploy.recovery.database_start import DatabaseStartConfig
+from cuesta.deploy.recovery.database_start import RESTARTED_PREFIX, DatabaseStartConfig
 from cuesta.deploy.recovery.leader_state import fetch_leader_state
 from cuesta.deploy.recovery.peer import Peer
 from cuesta.deploy.recovery.wal_comparison import WalComparison, compare_wal
+from cuesta.deploy.recovery.wal_position import fetch_final_positions
 
 RULES_FILE = "replication_guard.conf"  # pg_hba.conf includes this file, and postgres.sh empties it.
 ROLLBACK_FILE = "rolled_back"  # While the data directory has this file, postgres.sh keeps the rules.
@@ -39,7 +41,7 @@ async def guard_replication_forever(client: Client, config: DatabaseStartConfig)
     while True:
         await asyncio.sleep(CHECK_INTERVAL_S)
         if not (status := await _fetch_primary_status(client, config)):
-            await _end_refusal_after_failover(client, config)
+            await _copy_if_rolled_back(client, config)
             continue
         rules = await _build_rules(client, config, status)
         try:
@@ -60,16 +62,11 @@ async def guard_replication_forever(client: Client, config: DatabaseStartConfig)
         )
 
 
-async def _end_refusal_after_failover(client: Client, config: DatabaseStartConfig) -> None:
-    """The rules that outlast a demotion can also refuse Patroni's own connection, and so prevent a rewind."""
-    marker_path = Path(config.data_directory, ROLLBACK_FILE)
-    try:
-        if await asyncio.to_thread(marker_path.exists) and await _has_other_primary(client, config):
-            await asyncio.to_thread(marker_path.parent.with_name(RULES_FILE).write_text, "")
-            if await query_condition(config.local_node.superuser_url, "SELECT pg_reload_conf()"):
-                await asyncio.to_thread(marker_path.unlink, missing_ok=True)
-    except OSError as error:
-        logger.error("replication_guard_failed", node=config.name, reason=str(error))
+async def _copy_if_rolled_back(client: Client, config: DatabaseStartConfig) -> None:
+    """Another node can take the lease before this one hands it over. The marker remains until the copy."""
+    with suppress(OSError):
+        if await asyncio.to_thread(Path(config.data_directory, ROLLBACK_FILE).exists):
+            await _request_copy(client, config)
 
 
 async def _has_other_primary(client: Client, config: DatabaseStartConfig) -> bool:
@@ -149,11 +146,29 @@ async def _verify_standbys(client: Client, config: DatabaseStartConfig, status: 
         return True
     await asyncio.to_thread(marker_path.touch)  # The demotion's restart can precede the promotion.
     logger.error("standby_has_unknown_wal", node=config.name)
-    if not _list_streaming_names(
-        config, status
-    ):  # No commit can have been acknowledged after the comparison.
-        await _hand_over(client, config, max(comparisons, key=comparisons.__getitem__))
+    # Unless a standby streams, no commit can have been acknowledged after the comparison.
+    if not _list_streaming_names(config, status) and (
+        successor := await _select_successor(client, config, comparisons)
+    ):
+        await _hand_over(client, config, successor)
     return False
+
+
+async def _select_successor(
+    client: Client, config: DatabaseStartConfig, comparisons: dict[str, WalComparison]
+) -> str | None:
+    """Return the standby with the longest WAL, or None while an absent one can have later commits."""
+    standbys = {name: config.peers[name] for name, each in comparisons.items() if each.end_lsn}
+    positions = await fetch_final_positions(client, standbys)
+    state = await fetch_leader_state(client, config.etcd_addresses)
+    if not state or len(positions) < len(standbys):
+        return None
+    names = await state.fetch_last_synchronous_standbys(client)
+    synchronous_names = {name.removeprefix(RESTARTED_PREFIX) for name in names}
+    if len(standbys) < len(config.peers) and synchronous_names.isdisjoint(standbys):
+        logger.error("absent_standby_may_have_later_commits", names=sorted(config.peers.keys() - standbys))
+        return None
+    return max(positions, key=positions.__getitem__)
 
 
 async def _hand_over(client: Client, config: DatabaseStartConfig, successor: str) -> None:
@@ -168,7 +183,8 @@ async def _hand_over(client: Client, config: DatabaseStartConfig, successor: str
 async def _request_copy(client: Client, config: DatabaseStartConfig) -> bool:
     """Return whether another node is the primary, and Patroni has begun to copy its data."""
     url = f"https://{config.local_node.api_address}/reinitialize"
-    return (
-        await _has_other_primary(client, config)
-        and await fetch_body(client, url, {"force": True}) is not None
-    )
+    if not await _has_other_primary(client, config) or await fetch_body(client, url, {"force": True}) is None:
+        return False
+    with suppress(OSError):  # With the marker, a second request would cancel this copy.
+        await asyncio.to_thread(Path(config.data_directory, ROLLBACK_FILE).unlink)
+    return True

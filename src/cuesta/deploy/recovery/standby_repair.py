@@ -1,15 +1,21 @@
-"""Copies a standby again when the primary no longer has the WAL that it needs. Patroni only retries."""
+"""Copies a standby again when the primary's WAL cannot continue its own. Patroni only retries."""
 
 import asyncio
 from pathlib import Path
+from typing import Any
 
 import structlog
 
 from cuesta.deploy.errors import ClusterError
-from cuesta.deploy.probes import Client, fetch_body, query_value
+from cuesta.deploy.probes import Client, fetch_body, query_condition, query_value
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 from cuesta.deploy.recovery.peer import is_disconnected_standby
-from cuesta.deploy.recovery.wal_position import WalPosition, read_last_record_position
+from cuesta.deploy.recovery.wal_position import (
+    HAS_REPLAYED_ALL_WAL,
+    WalPosition,
+    read_last_fork_lsn,
+    read_last_record_position,
+)
 
 CHECK_INTERVAL_S = 5
 # Patroni creates the slot again. An invalidated one refuses even a standby that has just been copied.
@@ -37,7 +43,7 @@ async def repair_standby_forever(client: Client, config: DatabaseStartConfig) ->
 
 
 async def _find_unrecoverable_position(client: Client, config: DatabaseStartConfig) -> WalPosition | None:
-    """Return this standby's position if it is not streaming, and all of the primary's WAL is later."""
+    """Return this standby's position if it is disconnected, and diverges or precedes the primary's WAL."""
     status = await config.local_node.fetch_status(client)
     if not is_disconnected_standby(status) or status.get("state") not in ("starting", "running"):
         return None
@@ -49,6 +55,20 @@ async def _find_unrecoverable_position(client: Client, config: DatabaseStartConf
         return None
     for peer in config.peers.values():
         await query_value(peer.superuser_url, DROP_INVALID_SLOTS)
-        if position.lsn < (await query_value(peer.superuser_url, OLDEST_PRIMARY_LSN) or 0):
+        oldest_lsn = await query_value(peer.superuser_url, OLDEST_PRIMARY_LSN)
+        if oldest_lsn and (position.lsn < oldest_lsn or await _has_diverged_before_fork(config, status)):
             return position
     return None
+
+
+async def _has_diverged_before_fork(config: DatabaseStartConfig, status: dict[str, Any]) -> bool:
+    """Return whether this standby refuses to replay the WAL that it has received of an earlier timeline.
+
+    A primary that resumed from a snapshot has written its own records there. Patroni compares only the LSNs.
+    """
+    wal = status.get("xlog", {})
+    fork_lsn = await asyncio.to_thread(read_last_fork_lsn, Path(config.data_directory))
+    end_lsn = min(wal.get("received_location") or 0, fork_lsn)
+    return (wal.get("replayed_location") or end_lsn) < end_lsn and await query_condition(
+        config.local_node.superuser_url, HAS_REPLAYED_ALL_WAL
+    )

@@ -3,6 +3,7 @@
 import asyncio
 import re
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -12,6 +13,7 @@ from cuesta.deploy.recovery.peer import Peer
 
 SEGMENT_NAME_PATTERN = "[0-9A-F]" * 24  # The first 8 digits are the timeline.
 RECORD_LSN_PATTERN = re.compile(rb"^rmgr: .*? lsn: (\w+)/(\w+),", re.MULTILINE)
+FORK_LSN_PATTERN = re.compile(rb"^\d+\t(\w+)/(\w+)\t", re.MULTILINE)
 # The startup process waits for this interval only when neither pg_wal nor a primary has more WAL.
 HAS_REPLAYED_ALL_WAL = "SELECT true FROM pg_stat_activity WHERE wait_event = 'RecoveryRetrieveRetryInterval'"
 
@@ -39,6 +41,15 @@ def read_last_record_position(pg_waldump: str, data_directory: Path) -> WalPosit
             high, low = records[-1]
             return WalPosition(timeline, int(high, 16) << 32 | int(low, 16))
     raise ClusterError(f"{data_directory} has no readable WAL record: {result.stderr.decode().strip()}")
+
+
+def read_last_fork_lsn(data_directory: Path) -> int:
+    """Return the start of the latest timeline of which the server has a history file, or 0."""
+    with suppress(OSError):  # A copy or rewind can move the directory.
+        for path in sorted((data_directory / "pg_wal").glob("*.history"), reverse=True):
+            for high, low in reversed(FORK_LSN_PATTERN.findall(path.read_bytes())):
+                return int(high, 16) << 32 | int(low, 16)
+    return 0
 
 
 async def fetch_final_positions(client: Client, peers: dict[str, Peer]) -> dict[str, WalPosition]:
