@@ -8,7 +8,9 @@ import psutil
 import pytest
 
 from cuesta.cluster.tasks import run_concurrently, wait_until
-from cuesta.deploy.probes import fetch_json, query_condition
+from cuesta.deploy.probes import fetch_json, query_condition, query_value
+from cuesta.deploy.recovery.leader_state import fetch_leader_state
+from cuesta.deploy.recovery.slow_standby import LIMIT_SETTING
 from tests.support.cluster import RowWriter, connect_database, find_roles, restore_disk_image, take_disk_image
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
@@ -82,6 +84,34 @@ async def test_postmaster_that_restarts_without_standbys_acknowledges_nothing(st
         await writer.wait_for_commits()
         assert acknowledged_count == 0
         assert not await writer.find_lost_rows()
+
+
+async def test_commits_do_not_wait_for_a_standby_that_is_connected_but_far_behind(store):
+    """Without wal_sender_timeout, a suspended receiver stays connected, as one on a slow link does."""
+    primary, slow, fast = (store.database.nodes[index] for index in await find_roles(store.database))
+    etcd_addresses = [member.endpoint.address for member in store.database.etcd_members]
+    pid = await query_value(slow.superuser_url, "SELECT pid FROM pg_stat_wal_receiver")
+    [receiver] = (process for process in slow.list_processes() if process.pid == pid)
+
+    async def is_limit_removed():
+        state = await fetch_leader_state(store.context.http_client, etcd_addresses)
+        return state and LIMIT_SETTING not in state.get_object("config")
+
+    async with RowWriter(store.database) as writer, connect_database(primary.superuser_url) as connection:
+        await connection.execute("ALTER SYSTEM SET wal_sender_timeout = 0")
+        await connection.execute("SELECT pg_reload_conf()")
+        receiver.suspend()
+        try:
+            await connection.execute("SELECT pg_logical_emit_message(false, '', repeat('x', 4000000), true)")
+            await writer.wait_for_commits()
+            state = await fetch_leader_state(store.context.http_client, etcd_addresses)
+            assert state.list_synchronous_standbys() == [fast.name]
+        finally:
+            receiver.resume()
+            await connection.execute("ALTER SYSTEM RESET wal_sender_timeout")
+            await connection.execute("SELECT pg_reload_conf()")
+    await store.database.wait_until_healthy()
+    await wait_until("the lag limit is removed", is_limit_removed)
 
 
 async def test_primary_that_returns_with_an_old_disk_does_not_resume_as_primary(store, tmp_path):

@@ -8,6 +8,7 @@ from cuesta.deploy.recovery.interrupted_bootstrap import release_bootstrap_lock_
 from cuesta.deploy.recovery.lag_limit import remove_lag_limit_forever
 from cuesta.deploy.recovery.lease_expiry import expire_leases_forever
 from cuesta.deploy.recovery.replication_guard import admit_standby_forever, guard_replication_forever
+from cuesta.deploy.recovery.slow_standby import exclude_slow_standby_forever
 from cuesta.deploy.recovery.stalled_primary import replace_stalled_primary_forever
 from cuesta.deploy.recovery.standby_repair import repair_standby_forever
 from cuesta.deploy.recovery.stopped_standby import report_disk_position_forever
@@ -19,6 +20,7 @@ RECOVERY_TASKS = (
     report_disk_position_forever,
     release_bootstrap_lock_forever,
     remove_lag_limit_forever,
+    exclude_slow_standby_forever,
     guard_replication_forever,
     admit_standby_forever,
 )
