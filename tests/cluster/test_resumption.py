@@ -6,6 +6,7 @@ import pytest
 
 from cuesta.cluster.tasks import run_concurrently, wait_until
 from cuesta.deploy.errors import ClusterError
+from cuesta.deploy.probes import query_condition, query_value
 from cuesta.deploy.recovery.etcd_exchange import is_member_reachable
 from cuesta.deploy.recovery.resumption import resume_writes
 from tests.support.cluster import RowWriter, find_roles
@@ -53,3 +54,28 @@ async def test_two_machines_resume_although_one_has_missed_commits(store, lost_r
         await store.recover_fault(faults[lost])
         await store.database.wait_until_healthy()
         assert not await writer.find_lost_rows()
+
+
+async def test_machine_that_was_promoted_alone_rejoins_after_a_resumption(store):
+    primary, lost, other = await find_roles(store.database)
+    nodes = store.database.nodes
+    timeline_query = "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)"
+    async with RowWriter(store.database) as writer:
+        await nodes[other].kill()
+        await writer.wait_for_commits()
+        await nodes[primary].kill()
+        lost_timeline = await wait_until(
+            "the standby is promoted", lambda: query_value(nodes[lost].superuser_url, timeline_query)
+        )
+        await query_value(nodes[lost].superuser_url, "SELECT pg_switch_wal()")
+        fault = await store.inject_fault("kill", "machine", lost)
+        await run_concurrently(nodes[index].start() for index in (primary, other))
+        await resume_from_machine(store, other)
+        await writer.wait_for_commits()
+        successor = nodes[await store.database.find_primary()]
+        assert await query_value(successor.superuser_url, timeline_query) > lost_timeline
+        await store.recover_fault(fault)
+        await store.database.wait_until_healthy()
+        assert not await writer.find_lost_rows()
+    query = f"SELECT array_agg(id) @> '{set(writer.acknowledged_at)}' FROM rows"
+    await wait_until("the machine has every row", lambda: query_condition(nodes[lost].superuser_url, query))

@@ -6,7 +6,7 @@ Two current disks hold every acknowledged commit between them. Only an operator 
 import asyncio
 
 from cuesta.deploy.errors import ClusterError
-from cuesta.deploy.probes import Client, create_client
+from cuesta.deploy.probes import Client, create_client, query_condition, query_value
 from cuesta.deploy.recovery.blocking import RETRY_INTERVAL_S
 from cuesta.deploy.recovery.database_start import RESTARTED_PREFIX, DatabaseStartConfig
 from cuesta.deploy.recovery.etcd_exchange import confirm_disk, is_member_reachable
@@ -17,6 +17,14 @@ from cuesta.deploy.recovery.position_survey import PositionSurvey
 from cuesta.deploy.recovery.wal_position import EMPTY_DISK
 
 RESUMPTION_TIMEOUT_S = 120  # This covers the expiry of the leader lease, and crash recovery.
+SKIPPED_TIMELINE_COUNT = 10  # The absent machine takes another one each time that its server crashes.
+
+# A promotion takes the first timeline without a history file.
+_CREATE_HISTORY = """DO $$ BEGIN
+    IF (pg_stat_file('{path}', true)).size IS NULL THEN
+        EXECUTE format('COPY (SELECT 1 LIMIT 0) TO %L', current_setting('data_directory') || '/{path}');
+    END IF;
+END $$"""
 
 
 async def resume_writes(etcd: EtcdStartConfig, database: DatabaseStartConfig) -> None:
@@ -73,6 +81,21 @@ async def _attempt_promotion(
             return f"{' and '.join(names)} reported no WAL position"
         if (successor := result.find_most_advanced()) in result.stopped_names:
             return f"{successor} has the longest WAL, and has not finished starting"
+        if not await _skip_timelines(nodes[successor], result.positions[successor].timeline):
+            return f"{successor} cannot create a file in pg_wal"
         changes = {"failover": {"member": successor}, "positions": None}
     await state.compare_and_set(client, changes)
     return "no database node has taken the lease"
+
+
+async def _skip_timelines(standby: Peer, timeline: int) -> bool:
+    """Keep `standby` off the timelines after `timeline`, which the absent machine can have taken alone.
+
+    On an equal timeline, Patroni would not rewind that machine. Return whether all are reserved.
+    """
+    for skipped in range(timeline + 1, timeline + 1 + SKIPPED_TIMELINE_COUNT):
+        path = f"pg_wal/{skipped:08X}.history"
+        await query_value(standby.superuser_url, _CREATE_HISTORY.format(path=path))
+        if not await query_condition(standby.superuser_url, f"SELECT (pg_stat_file('{path}')).size >= 0"):
+            return False
+    return True

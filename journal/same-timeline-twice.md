@@ -1,0 +1,15 @@
+# After a resumption, the returning machine took over with its stale WAL
+
+An independent tester let one machine be promoted while both others were down, cut its power, and ran `deploy resume`. Once it had
+returned, a standby's restart gave it the lease, and 23 of 100 saved edits were lost. In other runs it never rejoined.
+
+**Cause.** No survivor had that machine's history file, so the resumption took the same timeline again. Patroni rewinds nothing on an
+equal timeline, and the [replication guard](memory-snapshots.md) took the longer, foreign WAL for evidence of a rollback.
+
+**Fix.** If the last leader is absent, the resumption skips ten timelines with empty history files, as a restore does. The returning
+machine is then rewound, and the archive's segments keep distinct names. Comparing history files at its start was rejected, because both
+promotions can fork at the same position.
+
+**Limit.** If the third machine returns between the creation of those files and the promotion, that standby needs `patronictl reinit`.
+
+**Test.** `test_machine_that_was_promoted_alone_rejoins_after_a_resumption` in `tests/cluster/test_resumption.py`.
