@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import contextlib
 import secrets
 
 import pytest
@@ -9,9 +10,11 @@ import pytest
 from cuesta.cluster.context import open_context
 from cuesta.cluster.services.database import ReplicatedDatabase
 from cuesta.cluster.tasks import run_concurrently, wait_until
+from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.probes import fetch_json
 from cuesta.deploy.recovery.etcd_exchange import confirm_disk
 from cuesta.deploy.recovery.etcd_log import read_log_position
+from tests.reproductions.support.violations import assert_no_violations, mark_open_bug
 from tests.support.cluster import restore_disk_image, take_disk_image
 from tests.support.database_faults import interrupt_replacement
 
@@ -95,6 +98,39 @@ async def test_cold_start_with_one_bad_disk_keeps_all_commits(etcd, tmp_path, di
     await (member.wipe() if disk == "empty" else restore_disk_image(member, tmp_path / "image"))
     await run_concurrently(each.start() for each in etcd.members)
     assert await etcd.count_copies(key) == 3
+
+
+async def start_members(etcd, timeout_s):
+    """Return whether all members have started. Otherwise leave them stopped."""
+    with contextlib.suppress(TimeoutError, ClusterError):
+        async with asyncio.timeout(timeout_s):
+            await run_concurrently(each.start() for each in etcd.members)
+            return True
+    await run_concurrently(each.kill() for each in etcd.members)
+    return False
+
+
+@mark_open_bug(depends_on_timing=True)
+async def test_cold_start_with_one_disk_from_before_a_restore(etcd, tmp_path):
+    """A restore creates a new etcd cluster, whose terms start again. The manual's repair must work."""
+    member = etcd.members[0]
+    for each in 2 * etcd.members:  # This raises the term, and removes the initial member ids.
+        await each.kill()
+        await each.start()
+    await etcd.commit_key(member)
+    await take_disk_image(member, tmp_path / "image")
+    await run_concurrently(each.wipe() for each in etcd.members)
+    await run_concurrently(each.start() for each in etcd.members)
+    key = await etcd.commit_key(member)
+    assert await etcd.count_copies(key) == 3
+    await run_concurrently(each.kill() for each in etcd.members)
+    await restore_disk_image(member, tmp_path / "image")
+
+    if not (has_started := await start_members(etcd, 10 * OBSERVATION_TIME_S)):
+        await member.wipe()
+        await run_concurrently(each.start() for each in etcd.members)
+    assert await etcd.count_copies(key) == 3
+    assert_no_violations([] if has_started else ["etcd has no quorum until the old disk is emptied"])
 
 
 @pytest.mark.parametrize("disk", ["current", "empty", "old", "of a removed member"])
