@@ -239,3 +239,18 @@ async def test_a_lost_uplink_divides_no_escape_once_a_move_from_after_the_restor
         await collar.deliver_uplink(structs.replace(uplink, payload=encode_report(report)))
         collar.frame_counter += 1
     assert await collar.get_escape_state() == ("escaped", 1)
+
+
+@pytest.mark.parametrize(("lost_count", "expected_count"), [(0, 1), (1, 2)])
+async def test_reports_without_a_containment_divide_no_escape_after_a_restore(
+    collar, lost_count, expected_count
+):
+    collar.ranch.now += 600
+    await start_restored_node(collar)
+    await collar.send_reports("escaped")
+    collar.frame_counter += lost_count
+    payload = encode_report(Report(stored=NO_RECEIPT))
+    for _ in range(3):
+        await collar.deliver_uplink(structs.replace(collar.build_uplink(), payload=payload))
+    await collar.send_reports("escaped")
+    assert await collar.get_escape_state() == ("escaped", expected_count)

@@ -27,6 +27,7 @@ from cuesta.domain.report_order import (
     is_certain_successor,
     is_in_sequence,
     is_near_successor,
+    is_next_report,
     is_ordered,
     is_proven_later,
     is_successor,
@@ -95,7 +96,7 @@ class Escape:
         max_gap = 1 if self.first.arrival is last.arrival is Arrival.UNORDERED else MAX_PROVEN_FRAME_GAP
         if were_old and get_frame_gap(last, report) > max_gap:
             return False
-        if self.may_precede_forgotten_report(report) and get_frame_gap(last, report) != 1:
+        if self.may_precede_forgotten_report(report) and not is_next_report(last, report):
             # No return was forgotten if the collar needed all missing counters for its reports since then.
             known_since = max(last.returns_known_since, report.returns_known_since)
             min_report_count = _count_min_reports(known_since, report.reported_at)

@@ -91,6 +91,11 @@ def get_frame_gap(earlier: ContainmentReport, later: ContainmentReport) -> int:
     return later.frame_counter - earlier.frame_counter if later.session == earlier.session else 0
 
 
+def is_next_report(earlier: ContainmentReport, later: ContainmentReport) -> bool:
+    """Return whether the owner has accepted every counter in between, so that none is a lost report's."""
+    return 0 < get_frame_gap(earlier, later) <= later.preceding_report_count + 1
+
+
 def is_successor(
     earlier: ContainmentReport | None, later: ContainmentReport | None, max_gap: int = MAX_FRAME_GAP
 ) -> bool:

@@ -141,6 +141,8 @@ class ContainmentReport(Struct, frozen=True, gc=False, array_like=True):
     returns_known_since: float = 0.0  # The backend can have accepted and forgotten earlier inside reports.
     may_be_carried: bool = False  # A reused collar can have left this fence without its present animal.
     has_slow_clock: bool = False  # The server's clock is proven to be slow, probably by the timestamp's age.
+    # The owner has accepted this many directly preceding counters, including reports without a containment.
+    preceding_report_count: int = 0
 
     @property
     def is_escaped(self) -> bool:

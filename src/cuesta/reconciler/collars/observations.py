@@ -27,6 +27,8 @@ class Observation(Struct, gc=False):
     # These are the arrival time and the frame counter of the first report that this node has accepted.
     first_arrived_at: float = 0.0
     first_frame_counter: int = 0
+    # This node has accepted a report for each of these frame counters. The last is that of the latest report.
+    consecutive_counters: range = range(0)
     live_since: float = inf  # This is the time of the first answer to a challenge after a restore.
     delay_s: float = 0.0  # This is the time from the latest report's timestamp to the arrival of its webhook.
     unsaved_reports: tuple[ContainmentReport, ...] = ()

@@ -47,6 +47,9 @@ def observe_latest_report(
         # Only an uplink that continues the stored order is above all that the previous owner has not saved.
         if not frame_gap and collar.record.uplink_order and collar.record.confirmed_version:
             order.max_unsaved_frame_counter = order.max_frame_counter + MAX_FRAME_GAP
+    counter, counters = uplink.frame_counter, observation.consecutive_counters
+    is_consecutive = frame_gap == 1 and counter == counters.stop
+    observation.consecutive_counters = range(counters.start if is_consecutive else counter, counter + 1)
     if order.lost_frame_count and observation.live_since == math.inf and has_proven_liveness(collar):
         observation.live_since = order.reported_at
     earliest_time = timestamp if timestamp < now else now
@@ -163,6 +166,7 @@ def _log_report(
         may_be_lost_report=may_be_lost_report or may_be_unsaved_report,
         fence_fingerprint=fence.fingerprint if fence else None,
         has_slow_clock=order.has_slow_clock(now - uplink.received_at),
+        preceding_report_count=len(observation.consecutive_counters) - 1 if arrival is Arrival.HIGHEST else 0,
     )
     is_near_escape = arrival is not Arrival.HIGHEST and reported_at <= order.escaped_at + MAX_WEBHOOK_DELAY_S
     if report.is_escaped:
