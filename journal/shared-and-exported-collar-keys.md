@@ -26,4 +26,5 @@ ranches would need a lock that all ranches share. Refusing a stored key would cu
 | Whoever records the frames of one such collar | Nothing: every tag covers the DevEUI. |
 | Whoever extracts the shared key | Forge tags for both collars, but needs the other's LoRaWAN session or the network server to use them. |
 
-An expected failure in `tests/api/test_collar_keys.py` shows it.
+`cuesta deploy check` therefore lists such collars to the operator, who may see every ranch. Two expected failures in
+`tests/api/test_collar_keys.py` show that the API still accepts them.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from cuesta.storage.collars.key_changes import describe_shared_keys
 from tests.support.api import HERD_ID, allocate_dev_euis, assert_problem, collect_items, expect_refusal
 
 KEY = "0123456789abcdef" * 2
@@ -114,3 +115,33 @@ async def test_the_key_of_another_ranchs_collar_is_refused(ranch, other_ranch):
         collar = {"dev_eui": allocate_dev_euis(1)[0], "herd_id": HERD_ID, "key": KEY}
         reply = await owner.send_request("POST", "/collars", {"collars": [collar]})
     assert reply.status == 422
+
+
+async def store_unchecked_key(ranch, dev_euis, key):
+    """Release 0.3.0 accepted the key of a registered collar."""
+    async with ranch.database.write() as connection:
+        query = "UPDATE collars SET key = $1 WHERE dev_eui = ANY ($2)"
+        await connection.execute(query, bytes.fromhex(key), dev_euis)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An active collar may keep its stored key.")
+async def test_a_key_that_release_0_3_gave_to_two_collars_is_refused(ranch):
+    await store_unchecked_key(ranch, ranch.dev_euis[:2], KEY)
+    collars = [{"dev_eui": dev_eui, "herd_id": HERD_ID, "key": KEY} for dev_eui in ranch.dev_euis[:2]]
+    assert (await ranch.send_request("POST", "/collars", {"collars": collars})).status == 422
+
+
+async def test_the_operator_is_told_of_shared_keys(ranch, other_ranch):
+    await store_unchecked_key(ranch, [*ranch.dev_euis, other_ranch.dev_euis[0]], "5a" * 16)
+    await store_unchecked_key(ranch, other_ranch.dev_euis[1:2], "5b" * 16)
+    await ranch.client.retire_collar(ranch.dev_euis[2])
+    async with ranch.database.read() as connection:
+        problems = await describe_shared_keys(connection)
+    names = [
+        f"{dev_eui} ({each.id})"
+        for each, count in ((ranch, 2), (other_ranch, 1))
+        for dev_eui in each.dev_euis[:count]
+    ]
+    assert [each for each in problems if ranch.id in each or other_ranch.id in each] == [
+        f"3 collars share one key, among them {', '.join(sorted(names))}"
+    ]

@@ -5,9 +5,12 @@ from collections.abc import Sequence
 from cuesta.domain.collar_keys import KeyConsent, is_placeholder_key
 from cuesta.storage.collars.rows import Registration
 from cuesta.storage.connection.batches import iterate_batches
+from cuesta.storage.connection.database import Connection
 from cuesta.storage.errors import ConflictError, ForbiddenError, InvalidInputError
 from cuesta.storage.people.access_log import NewEntry, append_entries
 from cuesta.storage.ranches.transactions import LockedRanch
+
+_MAX_LISTED_COLLAR_COUNT = 10
 
 
 async def admit_keys(
@@ -53,6 +56,17 @@ async def admit_transferred_key(new_ranch: LockedRanch, dev_eui: str) -> None:
         dev_eui,
     )
     _check_sole_holder(dev_eui, holder or dev_eui)
+
+
+async def describe_shared_keys(connection: Connection) -> list[str]:
+    """Return a problem for each key of several active collars. It names all ranches, and no key."""
+    rows = await connection.fetch(
+        """SELECT count(*), (array_agg(format('%s (%s)', dev_eui, ranch_id) ORDER BY dev_eui))[:$1]
+        FROM collars WHERE key IS NOT NULL AND retired_at IS NULL
+        GROUP BY key HAVING count(*) > 1 ORDER BY min(dev_eui)""",
+        _MAX_LISTED_COLLAR_COUNT,
+    )
+    return [f"{count} collars share one key, among them {', '.join(names)}" for count, names in rows]
 
 
 def _check_new_key(dev_eui: str, key: bytes, first_holder: str) -> None:
