@@ -13,6 +13,9 @@ The dialog counted only the selected device, not those that are revoked with it.
 
 It includes them. `cuesta tokens revoke` warns of each destination that has ended or is withheld.
 
+A promotion by a second invitation ended them in the same way: another role makes a new person, and the acceptance revokes
+the former one's token. The destinations now pass to the new person if the name is the same, and the access log says so.
+
 ## Cost
 
 That command makes one more request.

@@ -18,6 +18,10 @@ The list is inverted. Once a write may have been saved, only a refusal that the 
 prints times in UTC if it cannot read the time zone in 10 s, and any other failure after a write says that the change
 was saved.
 
+A later tester found that Ctrl-C during a write, and a `--proof` file that cannot be written, also left that unsaid. Both
+now state the outcome. The tester's `cuesta release status` also suggested `start`, which releases without a question, so
+that command suggests nothing.
+
 ## Cost
 
 A write that gets the API's 500 raises `UnavailableError` instead of `ApiError`.

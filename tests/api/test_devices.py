@@ -272,3 +272,16 @@ async def test_the_command_says_that_a_revocation_has_ended_notifications(server
     assert "eva have ended" in await run_command(
         f"tokens revoke {phone['id']} {options}", returns_errors=True
     )
+
+
+@pytest.mark.parametrize(("name", "has_access"), [("Eva", True), ("Luis", False)])
+async def test_an_invitation_to_another_role_keeps_the_persons_notifications(server, ranch, name, has_access):
+    phone = await join_by_invitation(server, ranch, "farmer")
+    body = {"url": WEBHOOK_URL, "person_id": phone["person_id"]}
+    await server.send_request("PUT", f"/v1/ranches/{ranch.id}/destinations/eva", body)
+    code = (await ranch.admin.create_invitation(name, "owner")).code
+    path = "/v1/invitation/accept?confirm_person_change=true"
+    await server.send_request("POST", path, token=code, headers={"Current-Token": phone["token"]})
+    assert await get_roles(server, phone["token"]) == {}
+    [destination] = [each async for each in ranch.admin.notifications.list_destinations()]
+    assert (destination.person_name, destination.has_access) == ("Eva", has_access)

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import shlex
+import signal
 import sys
 from pathlib import Path
 from typing import NamedTuple
@@ -244,3 +245,29 @@ async def test_an_unanswered_preview_is_not_said_to_be_saved(server, ranch, run_
         proxy.shutdown()
     assert proxy.log[-1][0] == "POST"
     assert "saved" not in errors
+
+
+async def test_an_interrupted_change_is_said_to_be_possibly_saved(server, ranch):
+    with Proxy(server.url, lambda *_: "drop_response") as proxy:
+        arguments = f"-m cuesta release --url {proxy.url} --token {ranch.token} --ranch {ranch.id}".split()
+        # A test run in the background inherits an ignored SIGINT.
+        process = await asyncio.create_subprocess_exec(
+            sys.executable,
+            *arguments,
+            stderr=asyncio.subprocess.PIPE,
+            preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+        )
+        await process.stderr.readuntil(b"retrying")
+        process.send_signal(signal.SIGINT)
+        _, errors = await process.communicate()
+        proxy.shutdown()
+    assert b"may have been saved" in errors
+
+
+async def test_an_unwritable_proof_does_not_hide_a_saved_change(run_as_farmer):
+    errors = await run_as_farmer("move heifers --geometry west.json --timeout 0 --proof .", 1)
+    assert "the change was saved" in errors
+
+
+async def test_a_mistyped_subcommand_does_not_suggest_a_release(run_command):
+    assert "'start'" not in await run_command("release status", 2)

@@ -102,6 +102,8 @@ COMMANDS: list[CommandEntry] = [
 def build_app(invoked_name: str | None) -> typer.Typer:
     """Build the application, in which every command but ``invoked_name`` is only a help entry."""
     app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+    # The suggestion for `release status` would be `start`, which releases the ranch without a question.
+    app.suggest_commands = invoked_name != "release"
     app.callback()(_parse_global_options)
     for entry in COMMANDS:
         command = _import_command(entry.target) if entry.name == invoked_name else typer.Typer()

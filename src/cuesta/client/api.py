@@ -54,6 +54,11 @@ class CuestaClient:
     async def close(self) -> None:
         await self._transport.close()
 
+    @property
+    def has_cancelled_write(self) -> bool:
+        """Return whether a write was cancelled before its answer, so that it may have been saved."""
+        return self._transport.has_cancelled_write
+
     async def send_request(self, request: Request) -> bytes:
         """Send any request, with this client's retries, and return the body of its response."""
         return await self._transport.send_request(request)

@@ -190,6 +190,7 @@ class Transport:
         self._url_index = 0
         self._url_backoff_deadlines = [0.0] * len(base_urls)
         self._token = token
+        self.has_cancelled_write = False  # Such a write may have been saved.
         self._retry = retry
         self._on_attempt = on_attempt
         builder = ClientBuilder().follow_redirects(False).connect_timeout(_CONNECT_TIMEOUT)
@@ -203,6 +204,13 @@ class Transport:
 
     async def send_request(self, request: Request) -> bytes:
         """Return the body of a 2xx response, or raise ApiError or UnavailableError."""
+        try:
+            return await self._send_with_retries(request)
+        except asyncio.CancelledError:
+            self.has_cancelled_write |= request.is_saving
+            raise
+
+    async def _send_with_retries(self, request: Request) -> bytes:
         if request.method != "GET" and request.idempotency_key is None:
             request = replace(request, idempotency_key=str(uuid.uuid4()))
         deadline = time.monotonic() + self._retry.timeout_s

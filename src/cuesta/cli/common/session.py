@@ -176,6 +176,17 @@ async def _try_sessions(sessions: Iterator[Session], function: Callable[[Session
         try:
             async with session.client:
                 return await function(session)
+        except asyncio.CancelledError:
+            if session.client.has_cancelled_write:
+                print_warning("interrupted: the change may have been saved")
+            elif session.saved_requests:
+                print_warning("interrupted: the change was saved")
+            raise
+        except OSError as error:
+            if error.filename is None or not session.saved_requests:
+                raise
+            message = f"the change was saved, but then {error.filename}: {error.strerror}"
+            raise CommandError(message, EXIT_FAILURE) from None
         except (ClientError, ValidationError) as error:
             if session.saved_requests:
                 cause = (

@@ -89,7 +89,8 @@ async def report_rollout(session: Session, ranch: RanchClient, edit: SavedEdit, 
         return
     deadline = None if options.timeout_s is None else asyncio.get_running_loop().time() + options.timeout_s
     results = [await _wait_for_rollout(ranch, each.id, deadline) for each in edits]
-    _print_state(session, results[0])
+    for result in results[:1] if session.as_json else results:
+        _print_state(session, result)
     if options.proof_path is not None:
         write_output(options.proof_path, await ranch.export_proof(ProofSubject(edit_id=edit.id)))
     for result in results:

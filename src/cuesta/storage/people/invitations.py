@@ -2,6 +2,8 @@
 
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import ConflictError
+from cuesta.storage.notifications.entitlement import HAS_ACCESS
+from cuesta.storage.people.access_log import NewEntry, append_entries
 from cuesta.storage.people.devices import complete_revocations
 from cuesta.storage.people.tokens import TOKEN_COLUMNS, TokenRecord, lock_tokens, log_token_changes
 
@@ -136,3 +138,26 @@ async def _revoke_replaced_tokens(connection: Connection, old_hash: bytes, new_h
     )
     for record in (TokenRecord(*row) for row in rows):
         await log_token_changes(connection, record.id, "token_revoked", [record])
+        await _transfer_destinations(connection, record, new_hash)
+
+
+async def _transfer_destinations(connection: Connection, replaced: TokenRecord, new_hash: bytes) -> None:
+    """An invitation with the same name and another role makes a new person, who keeps the notifications."""
+    rows = await connection.fetch(
+        f"""WITH successor AS (
+            SELECT person_id AS id FROM tokens
+            WHERE token_hash = $1 AND ranch_id IS NOT DISTINCT FROM $2 AND name = $3
+        )
+        UPDATE destinations d SET person_id = successor.id FROM successor
+        WHERE d.person_id::text = $4 AND url IS NOT NULL AND NOT {HAS_ACCESS}
+        RETURNING d.ranch_id, destination_id, d.person_id::text""",
+        new_hash,
+        replaced.ranch_id,
+        replaced.name,
+        replaced.person_id,
+    )
+    entries = [
+        NewEntry(ranch_id, replaced.name, "destination_changed", destination_id, {"person_id": person_id})
+        for ranch_id, destination_id, person_id in rows
+    ]
+    await append_entries(connection, entries)
