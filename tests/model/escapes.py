@@ -1,8 +1,13 @@
 """Every reported escape raises one event before its webhook succeeds, and shows until a return."""
 
+from itertools import pairwise
+from operator import attrgetter
+
 from cuesta.checker.containment.land import compute_distance_m
 from cuesta.checker.model.comparison import MismatchError, require_equal
 from cuesta.protocol.fence import convert_to_degrees
+
+_MAX_REPLAY_DURATION_S = 540  # A live uplink interrupts a longer replay.
 
 
 async def check_accepted_uplink(world, ranch, name, uplink, is_duplicate):
@@ -54,6 +59,51 @@ async def _count_uncertain_escapes(world, ranch, name):
     return sum(each.get("is_uncertain", False) for each in proof["statement"]["incidents"])
 
 
+def _count_possible_returns(world, device):
+    """Count the gaps in a run of escaped reports at which the manual states a further event."""
+    uplinks = [each for each in device.delivered_uplinks if each.sent_s > world.restored_s]
+    count = 0
+    for index, uplink in enumerate(uplinks):
+        if uplink.report.containment != "escaped":
+            continue
+        known_uplinks = uplinks[: index + 1]
+        run = (each for each in known_uplinks if each.report.containment == "escaped")
+        run = (each for each in run if each.report.run_number == uplink.report.run_number)
+        count += any(
+            _has_lost_storage(device, *pair) or _may_enclose_lost_return(world, known_uplinks, *pair)
+            for pair in pairwise(sorted(run, key=attrgetter("sent_s")))
+            if uplink in pair
+        )
+    return count
+
+
+def _has_lost_storage(device, earlier, later):
+    """The collar enforces its reissued fence only once the animal has entered, so the animal did return."""
+    return any(
+        earlier.sent_s <= time_s <= later.sent_s for time_s, version in device.enforcements if not version
+    )
+
+
+def _may_enclose_lost_return(world, known_uplinks, earlier, later):
+    """Return whether `earlier` can be the replay of an escape that the restore has lost with its return.
+
+    tests/storage/test_undecidable_order.py has both histories.
+    """
+    is_live = (
+        world.has_uplink_orders
+        or earlier.sent_s - known_uplinks[0].sent_s > _MAX_REPLAY_DURATION_S
+        or max(earlier.report.confirmed_version, earlier.report.stored_version) > world.version_floor
+    )
+    session_number = earlier.frame.session_number
+    counters = {
+        each.frame.frame_counter for each in known_uplinks if each.frame.session_number == session_number
+    }
+    return not is_live and (
+        later.frame.session_number != session_number
+        or not counters.issuperset(range(earlier.frame.frame_counter, later.frame.frame_counter))
+    )
+
+
 async def _check_events(world, ranch, name, uplink, is_new):
     device = world.devices[name]
     events = await world.list_events(ranch)
@@ -68,8 +118,11 @@ async def _check_events(world, ranch, name, uplink, is_new):
     has_clock_stepped = len({each.clock_error_s for each in device.delivered_uplinks}) > 1
     has_rejoined = uplink.frame.session_number > 0
     excess_count = count - device.reports.max_escape_count
-    if excess_count > 0 and has_clock_stepped and has_rejoined:
-        excess_count -= await _count_uncertain_escapes(world, ranch, name)
+    if excess_count > 0:
+        max_count = (
+            excess_count if has_clock_stepped and has_rejoined else _count_possible_returns(world, device)
+        )
+        excess_count -= min(max_count, await _count_uncertain_escapes(world, ranch, name))
     if excess_count > 0:
         raise MismatchError("two events for one escape", f"{name} reported it at {uplink.sent_s} s")
     if is_new:

@@ -198,7 +198,8 @@ class Faults:
                         "DELETE FROM contacts; UPDATE installation SET has_uplink_orders = false"
                     )
             await restore_backup(database, path, replace=True, fleet_key=self._fleet_key)
-            [[world.version_floor]] = await database.fetch("SELECT version_floor FROM installation")
+            query = "SELECT version_floor, has_uplink_orders FROM installation"
+            [[world.version_floor, world.has_uplink_orders]] = await database.fetch(query)
         await asyncio.sleep(_RELOAD_DELAY_S)
         for ranch, (model, snapshots, judge, escapes) in zip(world.ranches, states, strict=True):
             world.set_model(ranch, model.advance_time(world.now_s))

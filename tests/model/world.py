@@ -98,6 +98,7 @@ class World:
         self.lost_versions = set()  # Each is a collar's name, and a version of it that any restore has lost.
         self.withheld_versions = set()  # Each is a silent collar's name, and a reissue of the backup's fence.
         self.version_floor = -1  # Versions from after the latest restore are above this value.
+        self.has_uplink_orders = True  # This is false if the latest restore lacked the order of uplinks.
         self.devices = {}
         for index, name in enumerate(COLLAR_NAMES):
             dev_eui = self._insert_dev_euis(name)
