@@ -179,11 +179,11 @@ class Faults:
         name_sets = deepcopy(
             (world.ahead_names, world.warned_names, world.replanned_names, world.entered_names)
         )
-        known_versions = versions | {
-            name: max(world.devices[name].list_versions())
-            for ranch in world.ranches
-            for name in ranch.model.retired_dev_euis
-        }
+        known_versions = dict(versions)
+        for ranch in world.ranches:
+            for name in ranch.model.retired_dev_euis:  # Its version of a release can still be undelivered.
+                collar = await world.require_success(ranch, "GET", f"/collars/{name}")
+                known_versions[name] = max(collar["desired_version"], *world.devices[name].list_versions())
         self._backups.insert(0, (path, states, versions, known_versions, name_sets))
 
     async def restore_backup(self, step):
