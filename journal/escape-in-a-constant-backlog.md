@@ -14,3 +14,4 @@ The case was first taken for undecidable, because the comparison looked only at 
 sign and not its size, so a constant backlog that began before that delivery still adds to a slow clock unnoticed.
 
 **Tests.** `tests/storage/test_retired_reports.py` and `tests/storage/test_reports_and_wearers.py`.
+The first has both histories of a clock without proof, and the backlog behind a slow clock as an expected failure.

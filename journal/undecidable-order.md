@@ -114,17 +114,44 @@ without the uplink order. Those are the last two cases of `test_undecidable_orde
 Seed 802018, one of 5,000 further runs, hid an escape for one report. After a reset and a clock step, live reports filled a gap that a restore had left, and
 looked like a backlog. An escaped report that follows an old one with an equal age now stays ambiguous, so the alarm lasts until a challenge is answered.
 
-Of the next 5,000, seed 901189 hides an escape until the next report, and is an expected failure. A crash erased an ordinary uplink, the counter was reset, and
+Of the next 5,000, seed 901189 hid an escape until the next report. A crash erased an ordinary uplink, the counter was reset, and
 the replay came three counters after an escaped report. A real return after two lost uplinks has the same webhooks. Only a challenge before every return
 that follows a gap would be safe for both, and that would show those ordinary returns one report late.
 
-## The design that would close the kind
+## Certain only on positive evidence
 
-After these fixes, 4 of 20,000 runs from seed 700,000 were unsafe, and all four also fail in release 0.4.0. Each fix removes its own case, but the rate has not
-measurably fallen. The common cause is that an escape counts as certain, and a near counter as proof, unless some rule finds a reason for doubt. The opposite default is untried:
+After these fixes, 4 of 20,000 runs from seed 700,000 were unsafe. Each fix had removed its own case, but the rate had not measurably fallen, because an escape
+counted as certain unless some rule found a reason for doubt. That default is now reversed: each report of a certain escape needs `has_certain_order`, and each
+step `is_certain_successor`. No wrong end was then certain in 200,000 runs from seed 1,000,000.
 
-- An end is certain only if the log has every counter from the escape's first report to its return. Any escape with a lost uplink is then uncertain.
-- A return needs the very next counter, a higher version or a challenge. An ordinary return after a lost uplink then shows one report late.
-- A replay with exactly the next counter would remain. Only a challenge before every return, or a report counter that survives a reset, removes it.
+| Faults besides loss, delay and duplicates | Uncertain escapes in 200 runs, before | After |
+|---|---|---|
+| None | 20.9% | 20.9% |
+| Takeovers and crashes | 18.6% | 20.3% |
+| Restores | 48.9% | 62.8% |
 
-Model seed 41190075 has a further event that is decidable: a version from after the restore shows that the escape is live, but the owner does not know which versions those are.
+With loss alone, 0.2% are uncertain, before and after. Requiring every counter of an escape was rejected, because one lost uplink would then make it uncertain.
+After a restore without the uplink order, escapes are uncertain until the collar names a newer version, or its counter has passed the lost period's.
+
+That search still hid 4 escapes, and searches at higher fault rates hid two more. In each, a new owner lacked an accepted uplink, the counter was reset, and the
+uplink's replay ended an escape.
+
+- If a new owner first hears a rejoin or a reset, a return needs a challenge for the next 32 counters. Such a return shows one report late.
+- If a collar with a fence has no stored order, its first report is committed before its webhook succeeds.
+
+A challenge for every return after a gap was rejected: a webhook that fails in a takeover leaves a gap too, and the promise check requires that return at once.
+What remains is a reset of which no uplink arrives until it has passed the stored counter. Its two histories are in
+`test_an_invisible_counter_reset_hides_an_escape_only_until_its_next_report`. Only a challenge before every return would be safe for both.
+
+## Further events after a restore
+
+The model-based test raised two events for one escape in about 1 of 70 sequences with frequent restores.
+
+| Seeds | Cause | Result |
+|---|---|---|
+| 41190075, 52000234 | An active or stored version from after the restore showed that the report was live. | Fixed: the owner knows the restore's version floor. |
+| 55000232, 55000404 | Small reports without a containment had the missing counters. | Fixed: each report records how many counters before it were accepted. |
+| 31000155, 31000259, 31000270, 55000139 | An uplink was lost, or the collar rejoined, after a report that can be a replay. | Undecidable. The model accepts one uncertain escape for each such gap. |
+| 55000004 | The collar lost its storage, and the animal entered the reissued fence unreported. | Both events are right, and the model was corrected. |
+
+The undecidable case is decided only from the reports. A downlink that the collar has provably received since could sometimes show that they were live, which is an expected failure in `test_report_order.py`.

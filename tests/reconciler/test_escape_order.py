@@ -114,8 +114,7 @@ def test_all_faults_together_merge_no_escapes(seed):
     assert "merged" not in dict(list_errors(world))
 
 
-@pytest.mark.xfail(strict=True, reason="The webhooks equal those of a return after two lost uplinks.")
-@pytest.mark.parametrize("seed", [716388, 901189])
+@pytest.mark.parametrize("seed", [716388, 901189, 1051914, 1140718, 1159839, 1195285])
 def test_a_replay_of_an_uplink_that_a_crash_erased_before_a_counter_reset_hides_no_escape(seed):
     [(_, world)] = run_worlds(FAULTS, [seed])
     assert world.hidden_escapes == []

@@ -254,3 +254,16 @@ async def test_reports_without_a_containment_divide_no_escape_after_a_restore(
         await collar.deliver_uplink(structs.replace(collar.build_uplink(), payload=payload))
     await collar.send_reports("escaped")
     assert await collar.get_escape_state() == ("escaped", expected_count)
+
+
+@pytest.mark.xfail(strict=True, reason="A received downlink does not prove the uplink that it answered live.")
+async def test_a_lost_uplink_divides_no_escape_if_the_report_before_it_got_a_new_fence(collar):
+    """Only the answer to the first escaped report can have delivered the new version."""
+    collar.ranch.now += 600
+    await collar.ranch.database.fetch("UPDATE installation SET version_floor = $1", collar.version)
+    edit = await collar.ranch.save([COW_1], create_paddock(2))
+    await start_restored_node(collar)
+    await collar.send_reports("escaped")
+    collar.frame_counter += 1
+    await collar.send_reports("escaped", version=edit.version)
+    assert await collar.get_escape_state() == ("escaped", 1)

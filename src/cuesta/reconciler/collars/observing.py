@@ -42,6 +42,10 @@ def observe_latest_report(
     order.reported_at = order.choose_next_time(timestamp, now)
     order.clock_offset_s = order.reported_at - timestamp
     if not observation.first_arrived_at:
+        # Without any stored order, a later owner could not even see a reset.
+        may_precede_reset |= bool(collar.record.confirmed_version) and not (
+            collar.record.uplink_order or collar.record.order_lost_at
+        )
         observation.first_arrived_at = now
         observation.first_frame_counter = uplink.frame_counter
         # Only an uplink that continues the stored order is above all that the previous owner has not saved.
