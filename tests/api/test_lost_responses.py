@@ -271,3 +271,11 @@ async def test_an_unwritable_proof_does_not_hide_a_saved_change(run_as_farmer):
 
 async def test_a_mistyped_subcommand_does_not_suggest_a_release(run_command):
     assert "'start'" not in await run_command("release status", 2)
+
+
+@pytest.mark.parametrize("action", ["drop_response", (403, {}, True)])
+async def test_an_unanswered_test_message_has_an_unknown_outcome(run_behind_proxy, monkeypatch, action):
+    monkeypatch.setitem(ARGUMENTS, "notifications test", "a")
+    outcome = await run_behind_proxy("notifications test", 0, lambda _: action)
+    assert (outcome.exit_status, outcome.is_saved) == (1, True), outcome
+    assert "may have been saved" in outcome.errors
