@@ -24,6 +24,11 @@ end of a pen.
 
 Seed 54000459 of the model-based test found the same mistake once more. A collar missed a move of which an edit had warned, and was
 then penned. Its unfenced walk out of the pen raised no event, because it had never confirmed that move, so the warning still
-counted. A warning now also expires once the collar has confirmed another fence that a farmer saved after it. If that fence only
-repeats the earlier origin, the walk raises an event although it was announced. The test is
-`tests/model/sequences/warning-of-a-missed-move-54000459.jsonl`.
+counted. A warning now also expires if the walk starts from a fence that a farmer saved after it, and that has displaced the
+move: it was saved after the move's time, or is a pen that ends after that time.
+
+The first fix lacked the second condition. A reviewer showed that any edit or pen then made every later warned move of the plan
+raise events, because a risk that is not new is not announced again.
+
+The tests are `tests/model/sequences/warning-of-a-missed-move-54000459.jsonl` and
+`test_warning_of_a_pending_walk_outlasts_a_later_edit`.

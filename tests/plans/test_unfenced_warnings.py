@@ -93,6 +93,25 @@ async def test_warning_of_a_completed_walk_does_not_suppress_the_event_of_a_late
     assert await count_events() == 3
 
 
+@pytest.mark.parametrize("operation", ["redraw", "same fence", "pen"])
+async def test_warning_of_a_pending_walk_outlasts_a_later_edit(herd, operation):
+    farmer = herd.farmer
+    if operation == "redraw":
+        await farmer.move("B", day=1)
+    assert "unfenced_walk" in list_codes(await farmer.move("Far", day=2))
+    await herd.deliver()
+    if operation == "pen":
+        await farmer.move("West", herd.ranch.dev_euis[:1], until=farmer.get_time(0.5).isoformat())
+    else:
+        await farmer.move("Redrawn" if operation == "redraw" else "A", scheduled_moves="keep")
+    for day in (0.1, 1, 2):
+        farmer.set_day(day)
+        herd.move_animals("B" if operation == "redraw" and day else "A")
+        await herd.deliver(round_count=6)
+    assert (await farmer.get_herd())["unfenced_count"] == 3
+    assert "animal_unfenced" not in [each["type"] for each in (await farmer.get("/events"))["items"]]
+
+
 @pytest.mark.parametrize("loses_coverage", [False, True])
 async def test_a_walk_that_no_operation_could_foresee_is_counted_and_announced(herd, loses_coverage):
     """Both histories are equal up to the last operation, and the one with coverage permits no warning."""

@@ -7,10 +7,19 @@ from cuesta.risk.warnings import UNFENCED_CODES, Finding
 from cuesta.storage.connection.database import Connection
 from cuesta.storage.ranches.transactions import LockedRanch
 
+# These are the fences that the collar has confirmed since the warning `a`, before its reported version.
+_CONFIRMED_FENCES = """
+    FROM contacts c JOIN receipts r USING (dev_eui),
+        find_assignment(a.dev_eui, reported_version) AS active JOIN edits reported USING (edit_id),
+        find_assignment(a.dev_eui, r.version) AS earlier JOIN edits confirmed USING (edit_id)
+    WHERE dev_eui = a.dev_eui AND r.kind = 'confirmed' AND r.version < reported_version
+        AND greatest(received_at, earlier.assigned_at) >= a.saved_at
+"""
+
 # A warning expires once the collar has confirmed the move's fence and then another one. An undo or the end of
-# a pen can make the same move due again, but that is another walk. So is a walk from a fence that a farmer
-# saved after the warning, even if the collar has missed the move before it.
-_SELECT_ANNOUNCED_COLLARS = """
+# a pen can make the same move due again, but that is another walk. If the collar missed the move, it expires
+# if the walk starts from a fence that was saved after the warning and has displaced the move.
+_SELECT_ANNOUNCED_COLLARS = f"""
     WITH announced AS (
         SELECT dev_eui COLLATE "C", max(saved_at) AS saved_at
         FROM announced_risks a JOIN changes USING (change_id), unnest(dev_euis) AS dev_eui
@@ -19,15 +28,16 @@ _SELECT_ANNOUNCED_COLLARS = """
     SELECT dev_eui FROM announced a WHERE (
         SELECT min(r.version) FILTER (WHERE confirmed.fence = reported.fence)
             < max(r.version) FILTER (WHERE confirmed.fence <> reported.fence)
-            OR bool_or(
-                confirmed.fence <> reported.fence AND confirmed.kind = 'fence'
-                    AND confirmed.saved_at > a.saved_at
-            )
-        FROM contacts c JOIN receipts r USING (dev_eui),
-            find_assignment(a.dev_eui, reported_version) AS active JOIN edits reported USING (edit_id),
-            find_assignment(a.dev_eui, r.version) AS earlier JOIN edits confirmed USING (edit_id)
-        WHERE dev_eui = a.dev_eui AND r.kind = 'confirmed' AND r.version < reported_version
-            AND greatest(received_at, earlier.assigned_at) >= a.saved_at
+        {_CONFIRMED_FENCES}
+    ) IS NOT TRUE AND (
+        SELECT bool_and(
+            confirmed.kind = 'fence' AND confirmed.saved_at > a.saved_at AND (
+                reported.activate_at IS NULL OR reported.activate_at < confirmed.saved_at
+                    OR reported.activate_at < active.activate_at
+            ) IS TRUE
+        )
+        {_CONFIRMED_FENCES} AND confirmed.fence <> reported.fence
+        GROUP BY confirmed.fence ORDER BY max(r.version) DESC LIMIT 1
     ) IS NOT TRUE
 """
 
