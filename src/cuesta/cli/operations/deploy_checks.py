@@ -21,7 +21,8 @@ from cuesta.deploy.hosts.units import INGRESS_ADDRESS
 from cuesta.deploy.probes import PROBE_TIMEOUT_S, create_client, fetch_json
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 from cuesta.proof.signing import derive_public_key
-from cuesta.storage.connection.database import Database
+from cuesta.storage.collars.key_changes import describe_shared_keys
+from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
 from cuesta.storage.errors import SchemaError, StoreUnavailableError
 from cuesta.storage.maintenance.backup_ages import BASE_BACKUP_INTERVAL_S, BackupAges, fetch_backup_ages
 from cuesta.storage.maintenance.keys import verify_fleet_key
@@ -97,6 +98,8 @@ async def _check_database(settings: dict[str, str]) -> dict[str, list[str]]:
                 raise SchemaError("the schema is not migrated yet; see journalctl -u cuesta-backend")
             async with database.write() as connection:
                 await verify_fleet_key(connection, bytes.fromhex(settings["CUESTA_FLEET_KEY"]))
+            async with database.read(BULK_TIMEOUT_S) as connection:
+                key_problems = await describe_shared_keys(connection)
             ages = await fetch_backup_ages(database)
     except (SchemaError, StoreUnavailableError) as error:
         return {"keys": [str(error)], "backups": ["not checked"]}
@@ -105,7 +108,7 @@ async def _check_database(settings: dict[str, str]) -> dict[str, list[str]]:
         for name, age_s, limit_s in zip(("base backup", "WAL"), ages, MAX_BACKUP_AGES, strict=True)
         if age_s > limit_s
     ]
-    return {"keys": [], "backups": backup_problems}
+    return {"keys": key_problems, "backups": backup_problems}
 
 
 async def _check_timeline(archive: Archive, config: DatabaseStartConfig) -> list[str]:
