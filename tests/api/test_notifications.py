@@ -9,7 +9,7 @@ from cuesta.schema.notifications import DestinationRequest, Subscription
 from cuesta.storage.gateways.links import GatewayContact, announce_silence, write_gateway_contacts
 from cuesta.storage.maintenance.retention import prune_history
 from cuesta.storage.notifications.conditions import announce_conditions
-from tests.support.api import collect_items, expect_refusal
+from tests.support.api import EAST_PADDOCK, collect_items, expect_refusal
 
 EMAIL_URL = "mailto://ana:hunter2@127.0.0.1?from=cuesta@example.com&to=ana@example.com"
 REPORT_INTERVAL_S = 300
@@ -73,6 +73,31 @@ async def test_an_animal_that_stays_out_of_its_new_fence_for_two_hours_is_report
     assert await timeline.advance(6900, [dev_eui], **fields) == []
     events = await timeline.advance(1200, [dev_eui], **fields)
     assert events == [("animal_not_entered", dev_eui)]
+
+
+@pytest.mark.parametrize(
+    ("has_next_move", "containment", "expected_count"),
+    [
+        (False, Containment.NOT_ENTERED, 1),
+        (False, Containment.CONTAINED, 0),
+        (True, Containment.NOT_ENTERED, 0),
+    ],
+)
+async def test_a_silence_only_defers_the_event_for_an_animal_that_has_not_entered(
+    ranch, has_next_move, containment, expected_count
+):
+    timeline = Timeline(ranch)
+    dev_eui, other_dev_eui, _ = ranch.dev_euis
+    version = (await ranch.move_herd()).version
+    events = await timeline.advance(
+        6000, [dev_eui], containment=Containment.NOT_ENTERED, reported_version=version
+    )
+    if has_next_move:
+        version = (await ranch.move_herd(EAST_PADDOCK)).version
+    events += await timeline.advance(1500, [other_dev_eui])
+    assert ("animal_not_entered", dev_eui) not in events
+    events = await timeline.advance(300, [dev_eui], containment=containment, reported_version=version)
+    assert events.count(("animal_not_entered", dev_eui)) == expected_count
 
 
 async def test_a_farmer_chooses_events_but_never_sees_a_url_or_a_secret(ranch):

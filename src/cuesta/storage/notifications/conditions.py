@@ -14,7 +14,9 @@ from cuesta.storage.ranches.event_log import NewEvent, append_events
 ENTRY_TIMEOUT_S = 7200
 LOW_BATTERY_PERCENT = 15
 RECHARGED_BATTERY_PERCENT = 25  # A solar collar's charge varies during a day.
+_HAS_NOT_ENTERED = f"({REPORTED_CONTAINMENT} = {Containment.NOT_ENTERED} OR handover <> {HandoverState.NONE})"
 
+# A silence only defers `animal_not_entered`, unless another fence is due, which starts another walk.
 # A collar's silence starts to count at the age at which a gateway is announced as silent, and only while its
 # gateway is not. So neither a gateway's failure nor its recovery yields an event for each collar.
 # OFFSET 0 keeps each lookup an index scan, whatever the statistics say.
@@ -32,8 +34,9 @@ _UPDATE_CONDITIONS = f"""
                     WHERE gateway_id = c.gateway_id AND g.last_seen_at < now - {links.SILENCE_S} OFFSET 0
                 )),
             ('animal_not_entered', {ENTRY_TIMEOUT_S},
-                ({REPORTED_CONTAINMENT} = {Containment.NOT_ENTERED} OR handover <> {HandoverState.NONE})
-                    AND NOT is_unheard, true),
+                {_HAS_NOT_ENTERED} AND (NOT is_unheard OR reported_version = (
+                    SELECT versions[1] FROM cohorts WHERE cohort_id = collars.cohort_id OFFSET 0
+                )), true),
             ('battery_low', 0, battery_percent <= {RECHARGED_BATTERY_PERCENT},
                 battery_percent <= {LOW_BATTERY_PERCENT})
         ) AS states (type, delay_s, holds, may_start)
@@ -52,6 +55,7 @@ _CLAIM_DUE_CONDITIONS = f"""
     UPDATE collar_conditions c SET due_at = NULL
     FROM (VALUES ($1::text, $2::float8)) AS times (ranch_id, now), contacts
     WHERE c.ranch_id = times.ranch_id AND contacts.dev_eui = c.dev_eui AND due_at <= now
+        AND (type <> 'animal_not_entered' OR ({_HAS_NOT_ENTERED} AND seen_at >= now - {links.SILENCE_S}))
     RETURNING c.ranch_id, type, now, c.dev_eui, NULL, jsonb_strip_nulls(jsonb_build_object(
         'battery_percent', battery_percent,
         'position', CASE WHEN longitude IS NOT NULL THEN ARRAY[

@@ -1,0 +1,12 @@
+# A gap in a collar's reports suppressed `animal_not_entered`
+
+**Found by** an independent tester. An animal that never reached its new fence had no event after four hours, because its collar was twice silent for 20 minutes.
+
+**Cause.** The state counted as ended after 15 minutes of silence, so the next report restarted the two hours.
+
+**Fix.** Silence keeps the state, and the event waits for a report that confirms it. If another fence becomes due meanwhile, the two hours do restart. Otherwise
+the first report of that fence's walk would raise the event at once.
+
+**Cost.** One index lookup for each silent collar in that state.
+
+**Test.** `test_a_silence_only_defers_the_event_for_an_animal_that_has_not_entered`. The tester's script on real processes takes 8 minutes, and is not in the suite.
