@@ -176,3 +176,19 @@ def test_owner_assigns_a_destination_whose_events_are_withheld(ranch, page, rece
     page.get_by_label("Belongs to").select_option(label="The whole ranch")
     confirm_dialog(page, "Save")
     expect(page.get_by_role("link", name="Notifications are not arriving")).to_be_hidden()
+
+
+def test_destination_cannot_be_added_before_its_people_have_loaded(ranch, desktop):
+    held_routes = []
+    ranch.create_token("Ana")
+    desktop.route("**/staff/people?*", lambda route: held_routes.append(route), times=1)
+    desktop.goto(f"{ranch.console_url}#token={ranch.admin_token}")
+    expect(desktop.get_by_role("heading", name="Cooperative")).to_be_visible()
+    with desktop.expect_request("**/staff/people?*"):
+        desktop.goto(f"{ranch.console_url}#/ranches/{ranch.id}/notifications")
+    expect(desktop.get_by_role("button", name="Add destination")).to_be_disabled()
+    while not held_routes:
+        desktop.wait_for_timeout(50)
+    held_routes[0].continue_()
+    click_button(desktop, "Add destination")
+    desktop.get_by_label("Belongs to").select_option(label="Ana (Farmer)")

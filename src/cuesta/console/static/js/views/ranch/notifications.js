@@ -30,8 +30,14 @@ export function createNotificationsView(viewContext) {
   const poller = context.startPoller(() => context.api.listAll(["destinations"]));
   const isManager = hasRole(context.session.identity, "manager");
   const content = createStack();
+  const addButton = createButton(translate("Add destination"), () => promptForDestination(context), "primary");
+  addButton.disabled = true;
 
   function update() {
+    // A form that opens before the people have loaded cannot say whose the destination is.
+    const lacksPeople = hasRole(context.session.identity, "owner") && !peoplePoller.data;
+    addButton.disabled = lacksPeople;
+    if (lacksPeople) return patchChildren(content, createPlaceholder(peoplePoller));
     if (!poller.data) return patchChildren(content, createPlaceholder(poller));
     if (context.destinationPoller) context.destinationPoller.data = poller.data; // This is for the page's banner.
     const cards = poller.data.map((destination) => createDestinationCard(context, destination));
@@ -42,7 +48,7 @@ export function createNotificationsView(viewContext) {
     createViewHeader(translate("Notifications"), context.buildLink("more")),
     content,
     isManager
-      ? createButton(translate("Add destination"), () => promptForDestination(context), "primary")
+      ? addButton
       : createHint(translate("To add an email address, a phone or a chat, ask the cooperative.")),
   );
   return { element, update };
