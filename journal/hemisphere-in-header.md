@@ -22,7 +22,7 @@ header now gives a sign only if it has nothing but the hemisphere, known units a
 
 The third fix read any other header as unsigned, and a tester found that `(W, WGS 84)` was mirrored. A list of words is
 never complete, so an unsigned angle is now refused if its header names only the negative hemisphere, has an unknown
-word and does not explain the signs.
+word and does not explain the signs. Its first version took the last S of `D M S.S` for south, which a tester found.
 
 ## Cost
 

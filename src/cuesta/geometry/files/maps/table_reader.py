@@ -47,13 +47,22 @@ LAYOUT = TableLayout(
 HEMISPHERES_BY_AXIS = {"longitude": ("E", "W"), "latitude": ("N", "S")}
 # A lower-case "o" is a typed degree sign, so single letters count only as capitals.
 _NEGATIVE_WORDS = {"longitude": {"W", "w", "O", "west", "oeste"}, "latitude": {"S", "south", "sur"}}
-_UNIT_WORDS = {"deg", "degrees", "grados", "dec", "decimal", "decimales", "dd", "dm", "ddm", "dms", "gps"}
-# This matches a datum, an abbreviation such as "G.P.S." and a format such as "D M S", whose S is not south.
+_UNIT_WORDS = {"deg", "degrees", "grados", "dec", "decimal", "decimales", "dd", "mm", "dm", "ddm", "gps"}
+# The S and W of these are no hemispheres.
 _NOTATION = re.compile(
-    r"\b(?:(?:wgs|nad|etrs|ed|gda|nzgd|sirgas|epsg)[ :-]?\d*|\w(?:\.\w)+|[dg]\W+m\W+s)\b", re.IGNORECASE
+    r"""\b(?:
+        (?:wgs|nad|etrs|ed|gda|nzgd|sirgas|epsg)[ :-]?\d*  # a datum
+        | (?:[dg]\W+m\W+s|[dg]ms|ss)(?:\.s+)? | s\.s+  # a format with seconds
+        | \w(?:\.\w)+  # an abbreviation such as G.P.S.
+    )\b | \bw/(?=[\so])  # with, without""",
+    re.IGNORECASE | re.VERBOSE,
 )
-_SIGN_EXPLANATION = re.compile(r"[<>=+\N{MINUS SIGN}]|(?<!\w)-\w|\b(?:neg|pos|minus|menos)", re.IGNORECASE)
-_HEMISPHERE_HEADER = re.compile("hem(?!bra)")  # A Spanish column "hembra" has S for yes and N for no.
+_SIGN_EXPLANATION = re.compile(
+    r"[<>=+\N{MINUS SIGN}]|(?<!\w)-\w|\b(?:neg|pos|minus|menos)|-\W*(?:for|is|means|para)\b|\b(?:is|es)\W*-",
+    re.IGNORECASE,
+)
+# This matches whole words, because a column such as "hemlock" or "hembra" can have N or S for no or yes.
+_HEMISPHERE_HEADER = re.compile(r"hemi?s(?:ph|f)\w*|hem(?:is?)?(?:\d*|lat\w*|lon\w*|ns|ew|eo|x|y)")
 _HEMISPHERES = re.compile(
     "(?:(?P<N>n|north|northern|norte|nor)|(?P<S>s|south|southern|sur|sud))?"
     "(?:(?P<E>e|east|eastern|este|oriental)|(?P<W>w|o|west|western|oeste|occidental))?"
@@ -135,7 +144,7 @@ def _find_hemisphere_indices(rows: Sequence[Row], axis: str, reading: Reading) -
     return indices + [
         index
         for index, name in enumerate(first.header)
-        if _HEMISPHERE_HEADER.match(normalize_column_name(name))
+        if _HEMISPHERE_HEADER.fullmatch(normalize_column_name(name))
         and index not in first.column_indices.values()
         and any(axis in _parse_hemispheres(row.cells[index]) for row in rows)
     ]
