@@ -206,6 +206,22 @@ def test_target_that_the_archive_lacks_is_refused(bucket):
     verify_target(bucket.archive, RecoveryTarget(timeline=9))
 
 
+def test_timeline_with_a_base_backup_needs_no_history_file(bucket):
+    """A bucket that was added after the last failover has none."""
+    add_base_backup(bucket, BaseBackup("first", format_segment(1, timeline=3), datetime.now(UTC)))
+    bucket.upload_stream(format_stem(1, timeline=3), BytesIO())
+    verify_target(bucket.archive, RecoveryTarget(timeline=3))
+
+
+def test_base_backup_of_a_fast_clock_hides_no_later_one(bucket):
+    now = datetime.now(UTC)
+    for number, finished_at in [(1, now + RETENTION), (3, now)]:  # Segment 2 is missing.
+        add_base_backup(bucket, BaseBackup(str(number), format_segment(number), finished_at))
+        bucket.upload_stream(format_stem(number), BytesIO())
+    assert is_archive_continuous(bucket)
+    verify_target(bucket.archive, RecoveryTarget())
+
+
 def test_archive_is_continuous_only_with_a_base_backup_and_all_later_segments(bucket):
     def add_segments(*numbers, timeline=1):
         for number in numbers:

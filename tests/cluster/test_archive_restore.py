@@ -303,6 +303,22 @@ async def test_time_that_a_restore_has_undone_needs_a_timeline(deployment_direct
     verify_target(host.archive, RecoveryTarget(undone_time))
 
 
+async def test_timeline_without_its_history_file_restores(deployment_directory, directory):
+    async with run_archived_host(deployment_directory, directory):
+        host = Host(deployment_directory, directory / "restored")
+    await host.bootstrap_database()
+    async with host.run_server() as database:
+        await upload_base_backup(host.bucket, host.superuser_url)
+        await add_ranch(database, "later")
+        await host.archive_current_segment()
+    host.bucket.delete_objects([name for name in host.bucket.list_objects("wals/") if ".history" in name])
+    verify_target(host.archive, target := RecoveryTarget(timeline=500))
+    assert await Host(deployment_directory, directory / "new").restore_ranch_ids(target) == {
+        "archived",
+        "later",
+    }
+
+
 async def test_another_database_does_not_overwrite_the_archive(deployment_directory, directory):
     other = Host(deployment_directory, directory / "other")
     await other.bootstrap_database()

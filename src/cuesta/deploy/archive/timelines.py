@@ -117,7 +117,7 @@ def prepare_histories(bucket: Bucket, backup: BaseBackup, timeline: int | None, 
 
 def list_usable_backups(bucket: Bucket, timeline: int | None = None) -> list[BaseBackup]:
     """Return the backups from which a recovery reaches `timeline`, by default the current, oldest first."""
-    backups = list_base_backups(bucket)
+    backups = sorted(list_base_backups(bucket), key=lambda each: each.first_segment)  # A clock can be wrong.
     ends = _read_timeline_ends(bucket, backups, timeline)
     backups = [each for each in backups if _is_replayed(each.first_segment, ends)]
     # Only the last backup of a timeline can have been running where the next one forks.

@@ -6,6 +6,7 @@ import shutil
 from datetime import UTC, datetime
 from pathlib import Path
 
+from cuesta.deploy.archive.base_backups import list_base_backups
 from cuesta.deploy.archive.bootstrap import TARGET_FILE, RecoveryTarget
 from cuesta.deploy.archive.bucket import Archive, Bucket, read_archive
 from cuesta.deploy.archive.timelines import list_usable_backups
@@ -47,7 +48,8 @@ def reset_host(target: RecoveryTarget) -> list[Path]:
 
 def verify_target(archive: Archive, target: RecoveryTarget) -> None:
     bucket = Bucket(archive)
-    if target.timeline and target.timeline > 1:  # The first timeline has no history file.
+    # The first timeline has no history file, and a bucket lacks those that precede its first backup.
+    if target.timeline not in {None, 1, *(backup.timeline for backup in list_base_backups(bucket))}:
         file_name = f"{target.timeline:08X}.history"
         if file_name not in find_wal_objects(bucket, file_name):
             raise ClusterError(f"{archive.url} has no timeline {target.timeline}")
