@@ -7,6 +7,9 @@ cycle. Only an emergency release may do that. So could the notice that activates
 
 **Fix.** The store marks the assignment, by its edit's kind. An urgent undo or cancellation that leaves no fence still counts, because it can restate a release that has not arrived.
 
+A tester showed on a real node that this caused a regression: the console's **Remove fence**, sent before a release had arrived, superseded it, and no collar was released.
+A removal now also counts for each collar that has an unconfirmed release among its superseded versions.
+
 **Cost.** Where `check` fails, an urgent removal waits like a fence.
 
-**Tests.** `tests/plans/test_release_assignments.py`, and `test_a_device_that_the_key_cannot_read_leaves_airtime_only_for_a_release`.
+**Tests.** `tests/plans/test_release_assignments.py`, `test_only_a_removal_takes_the_role_of_a_release_that_it_supersedes`, and `test_a_device_that_the_key_cannot_read_leaves_airtime_only_for_a_release`.

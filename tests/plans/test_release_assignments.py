@@ -30,3 +30,11 @@ async def test_a_release_remains_one_in_a_new_herd(farmer, collars):
     await farmer.post("/release")
     await farmer.post("/herds", {"id": "calves", "dev_euis": farmer.ranch.dev_euis[:1]})
     assert await collect_release_flags(farmer) == {True}
+
+
+async def test_a_record_names_the_unconfirmed_release_that_a_removal_supersedes(farmer, collars):
+    await farmer.post("/release")
+    await farmer.move(None, urgent=True)
+    assert {any(each.is_release for each in record.superseded) for record in await load_records(farmer)} == {
+        True
+    }

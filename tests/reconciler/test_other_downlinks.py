@@ -202,6 +202,18 @@ def test_a_device_that_the_key_cannot_read_leaves_airtime_only_for_a_release(fen
     assert bool(driver.send_uplink()) == is_release
 
 
+@pytest.mark.parametrize(("fence", "is_sent"), [(NO_FENCE, True), (create_paddock(1), False)])
+def test_only_a_removal_takes_the_role_of_a_release_that_it_supersedes(fence, is_sent):
+    driver = Driver()
+    release = Assignment(1, NO_FENCE, urgent=True, is_release=True)
+    driver.update_record(
+        driver.collar, assignments=(Assignment(2, fence, urgent=True),), superseded=(release,)
+    )
+    driver.account.charge_other_frames(driver.now, 100, is_assumed=True)
+    driver.account.assumptions.measurements["statistics"] = Measurement()
+    assert bool(driver.send_uplink()) == is_sent
+
+
 @pytest.mark.parametrize(("antenna_snr_db", "is_sent"), [(-3, True), (-24, False)])
 def test_a_full_gateway_stops_no_fragment_that_a_known_sender_must_take(antenna_snr_db, is_sent):
     driver = Driver(Assignment(1, create_paddock(1)))

@@ -83,7 +83,9 @@ class Dispatcher:
                 self._tracker.sent_events.late_until = 0.0  # A few faulty collars must not delay a new edit.
             self.backlog.add_delivery(delivery)
             self._scheduler.add_delivery(delivery)
-            self.answers.request_leases(collar, max(target.assigned_at, collar.uplink_at), target.is_release)
+            self.answers.request_leases(
+                collar, max(target.assigned_at, collar.uplink_at), _is_release(delivery)
+            )
             # Without the database, a standby adds each collar only at that collar's first uplink.
             if collar.last_seen_at and not collar.uplink_at and target.assigned_at < self._first_uplink_at:
                 self._tracker.inherit_queue(dev_eui, address="")
@@ -163,7 +165,7 @@ class Dispatcher:
         self, delivery: Delivery, uplink: Uplink, receptions: Sequence[Reception], arrived_at: float
     ) -> WaitingReason:
         answer = self._prepare_answer(delivery.collar, uplink, receptions, arrived_at)
-        answer.is_release = delivery.assignment.is_release
+        answer.is_release = _is_release(delivery)
         if answer.windows:
             self.limit_payload(delivery, answer.windows)
         transfer = delivery.plan.transfer
@@ -205,6 +207,16 @@ class Dispatcher:
         if (gateway := delivery.gateway) and (answer.routes or not gateway.duty_cycle_interval_s.value):
             interval_s = 1 / compute_duty_cycle_rate(self._settings, answer.windows, payload_bytes)
             gateway.duty_cycle_interval_s.add_sample(interval_s, SAMPLE_LIMIT)
+
+
+def _is_release(delivery: Delivery) -> bool:
+    """A removal that supersedes an unconfirmed emergency release takes its role."""
+    target, record = delivery.assignment, delivery.collar.record
+    return target.is_release or (
+        not target.fence.rings
+        and target in record.assignments
+        and any(each.is_release for each in record.superseded)
+    )
 
 
 def _can_wait(delivery: Delivery) -> bool:
