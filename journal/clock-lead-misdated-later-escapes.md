@@ -7,6 +7,9 @@ nor the log of escapes, nor the silence that the step forward had produced.
 
 **Fix.** It now corrects all three in its transaction. Correcting only the order would have put a return before its escape in the log.
 
+A reviewer found that a lead which lasted longer than its size gave all future reports the same time, which lost their order and raised a further event.
+They now keep their order within the last 0.1 s, so such an escape has almost no duration.
+
 **Cost.** The correction rewrites each contact of the ranch. An escape whose times change is uncertain.
 
 **Open.** After a restart, the future time can be the right one. Dating a report at the present could then put a new escape before an earlier return, so it keeps

@@ -82,3 +82,17 @@ async def test_an_escape_has_its_true_time_after_a_restart_has_corrected_the_clo
     [uplink] = await collar.send_reports("escaped")
     [escape] = await list_escapes(collar)
     assert escape.started_at == uplink.received_at
+
+
+async def test_the_reports_of_a_lead_that_outlasted_its_size_keep_their_order(ranch):
+    collar = await start_collar(ranch)
+    lead = ClockLead(ranch.now + LEAD_S, LEAD_S)
+    ranch.now += 3 * LEAD_S
+    await collar.send_reports("escaped")
+    await collar.send_reports()
+    collar.session_id, collar.frame_counter = "rejoined", 0
+    await collar.send_reports("escaped", count=2)
+    await step_clock_back(collar, lead)
+    await collar.send_reports("escaped")
+    assert await collar.get_escape_state() == ("escaped", 2)
+    assert all(each.is_uncertain for each in await list_escapes(collar))

@@ -12,6 +12,7 @@ MIN_STEP_S = (
     120.0  # A ranch's time stands still for a smaller step. A request in progress can be half this old.
 )
 _MAX_BRIEF_LEAD_DURATION_S = 600.0
+_COMPRESSED_DURATION_S = 0.1
 
 
 class ClockSegment(NamedTuple):
@@ -32,9 +33,10 @@ class ClockLead(NamedTuple):
         """Only future times change, so a second correction changes nothing. Their order is kept."""
         if time <= now:
             return time
-        return (
-            min(now, max(time, self.first_wrong_time) - self.lead_s) if self.first_wrong_time > now else now
-        )
+        if self.first_wrong_time > now:
+            return min(now, max(time, self.first_wrong_time) - self.lead_s)
+        # The earlier times of this lead are not in the future, and must still precede the corrected ones.
+        return now - _COMPRESSED_DURATION_S * self.lead_s / (self.lead_s + time - now)
 
     def correct_report(self, report: ContainmentReport, now: float) -> ContainmentReport:
         return structs.replace(
