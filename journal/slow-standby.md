@@ -5,9 +5,11 @@ An independent tester limited one standby's link to 4 Mbit/s in a rendered deplo
 **Cause.** A commit waits for both standbys, and only a silent one is dropped. The archive pads a segment of 16 MiB every 30 s, and all
 of it precedes the next commit.
 
-**Fix.** While the two standbys are over 1 MiB apart, the primary sets Patroni's `maximum_lag_on_syncnode`, which drops the slower one
-until it has caught up. A permanent limit was rejected after reading Patroni: it compares a sole standby with the primary, so an import
-[would again](failover-lag-limit.md) leave none that may be promoted.
+**Fix.** While one synchronous standby is current and the other is over 1 MiB behind it, the primary lowers `synchronous_node_count` to 1.
+Patroni then keeps the one with more WAL. The count returns to 2 once the other has caught up or leads.
+
+The first fix set `maximum_lag_on_syncnode` instead. A reviewer slowed the primary's own link, so that the lead alternated. Patroni then
+dropped the only promotable standby for the other one, and a power loss in those seconds stopped all writes.
 
 **Cost.** The primary runs one more query a second. A standby that catches up between segments delays commits again at each one, for
 about 2 s. A slow link of the primary itself, or to a sole standby, still delays every commit.

@@ -1,7 +1,9 @@
 """No fault of the replicated store loses an acknowledged row."""
 
 import asyncio
+import base64
 import contextlib
+import json
 import ssl
 
 import psutil
@@ -9,8 +11,7 @@ import pytest
 
 from cuesta.cluster.tasks import run_concurrently, wait_until
 from cuesta.deploy.probes import fetch_json, query_condition, query_value
-from cuesta.deploy.recovery.leader_state import fetch_leader_state
-from cuesta.deploy.recovery.slow_standby import LIMIT_SETTING
+from cuesta.deploy.recovery.leader_state import encode_key, fetch_leader_state
 from tests.support.cluster import RowWriter, connect_database, find_roles, restore_disk_image, take_disk_image
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
@@ -86,32 +87,51 @@ async def test_postmaster_that_restarts_without_standbys_acknowledges_nothing(st
         assert not await writer.find_lost_rows()
 
 
+async def find_wal_receiver(node):
+    pid = await query_value(node.superuser_url, "SELECT pid FROM pg_stat_wal_receiver")
+    [receiver] = (process for process in node.list_processes() if process.pid == pid)
+    return receiver
+
+
+async def list_sync_values(client, first_state, last_state):
+    """Return every value that the sync key has had after `first_state`."""
+    values, revision = [], last_state.revisions["sync"] + 1
+    while revision > first_state.revisions["sync"]:
+        request = {"key": encode_key("sync"), "revision": revision - 1}
+        [entry] = (await fetch_json(client, f"{last_state.api_url}/kv/range", request))["kvs"]
+        values.append(json.loads(base64.b64decode(entry["value"])))
+        revision = int(entry["mod_revision"])
+    return values
+
+
 async def test_commits_do_not_wait_for_a_standby_that_is_connected_but_far_behind(store):
     """Without wal_sender_timeout, a suspended receiver stays connected, as one on a slow link does."""
-    primary, slow, fast = (store.database.nodes[index] for index in await find_roles(store.database))
+    primary, *standbys = (store.database.nodes[index] for index in await find_roles(store.database))
+    client = store.context.http_client
     etcd_addresses = [member.endpoint.address for member in store.database.etcd_members]
-    pid = await query_value(slow.superuser_url, "SELECT pid FROM pg_stat_wal_receiver")
-    [receiver] = (process for process in slow.list_processes() if process.pid == pid)
-
-    async def is_limit_removed():
-        state = await fetch_leader_state(store.context.http_client, etcd_addresses)
-        return state and LIMIT_SETTING not in state.get_object("config")
+    receivers = [await find_wal_receiver(standby) for standby in standbys]
+    first_state = await fetch_leader_state(client, etcd_addresses)
 
     async with RowWriter(store.database) as writer, connect_database(primary.superuser_url) as connection:
         await connection.execute("ALTER SYSTEM SET wal_sender_timeout = 0")
         await connection.execute("SELECT pg_reload_conf()")
-        receiver.suspend()
         try:
-            await connection.execute("SELECT pg_logical_emit_message(false, '', repeat('x', 4000000), true)")
-            await writer.wait_for_commits()
-            state = await fetch_leader_state(store.context.http_client, etcd_addresses)
-            assert state.list_synchronous_standbys() == [fast.name]
+            for slow, fast in [(0, 1), (1, 0)]:  # The excluded standby overtakes the synchronous one.
+                receivers[slow].suspend()
+                await connection.execute(
+                    "SELECT pg_logical_emit_message(false, '', repeat('x', 4000000), true)"
+                )
+                receivers[fast].resume()
+                await writer.wait_for_commits()
+                state = await fetch_leader_state(client, etcd_addresses)
+                assert state.list_synchronous_standbys() == [standbys[fast].name]
         finally:
-            receiver.resume()
+            for receiver in receivers:
+                receiver.resume()
             await connection.execute("ALTER SYSTEM RESET wal_sender_timeout")
             await connection.execute("SELECT pg_reload_conf()")
     await store.database.wait_until_healthy()
-    await wait_until("the lag limit is removed", is_limit_removed)
+    assert all(value["sync_standby"] for value in await list_sync_values(client, first_state, state))
 
 
 async def test_primary_that_returns_with_an_old_disk_does_not_resume_as_primary(store, tmp_path):
