@@ -21,7 +21,8 @@ with an unknown header is still listed as ignored.
 
 0.4.1 gave a column `Hemisphere` to the angle before it. A third tester found that this refused `lat,lon,Hemisphere` with
 `S`, which 0.4.0 read, and still mirrored `Hemisphere,lat,lon`. The test now tries every order of the columns. The first version of
-this fix took every header that starts with `hem`, and a fourth tester's `Hemlock` with `NO` was read as north-west.
+this fix took every header that starts with `hem`, and a fourth tester's `Hemlock` with `NO` was read as north-west. A list
+of whole headers then lacked `hem_lng`, so only the first word is now tested.
 
 ## Cost
 

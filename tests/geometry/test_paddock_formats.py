@@ -215,7 +215,10 @@ def test_noisy_track_that_passes_its_start_needs_approval():
             for each in ["degrees;decimal degrees", "o;o", "E/W;N/S", "west negative;-S", "D M S;D M S"]
         ),
         ("SW corner;se mide con GPS", 1),
-        *((f"w/ sign;{each}", 1) for each in ["DD MM SS.S", "DD:MM:SS.SS", "D M S.S", "D M S.SS", "DMS.S"]),
+        *(
+            (f"w/ sign;{each}", 1)
+            for each in ["DDMMSS.S", "DD MM SS.S", "DD:MM:SS.SS", "D M S.S", "D M S.SS", "DMS.S"]
+        ),
         *((f"deg;{each}", 1) for each in ["use - for south", "- for S", "south is -"]),
         ("DD MM SS.S W;D M S.S S", -1),
     ],
@@ -267,6 +270,19 @@ def test_a_missing_or_contradictory_hemisphere_is_refused(row):
         ({"lat": "40", "lon": "5", "N/S": "A113", "Hemisphere": "S"}, [5, -40]),
         ({"lat": "40", "lon": "5", "Hembra": "S", "EW": "no"}, [5, 40]),
         ({"lat": "40", "lon": "5", "Hemlock": "NO", "Hemp": "S"}, [5, 40]),
+        *(
+            ({"lat": "40", "lng": "5", name: "W"}, [-5, 40])
+            for name in [
+                "hem_lng",
+                "HemLng",
+                "Hem W/E",
+                "Hem O/E",
+                "HemWE",
+                "Hemisp.",
+                "Hemisphère",
+                "Hem. of fix",
+            ]
+        ),
     ],
 )
 def test_the_values_of_a_hemisphere_column_select_its_axis_in_any_column_order(cells, position):

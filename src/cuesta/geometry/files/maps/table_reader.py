@@ -11,12 +11,12 @@ import shapely
 from shapely.errors import ShapelyError
 from shapely.geometry import mapping
 
+from cuesta.domain.names import fold_name
 from cuesta.geometry.coordinates import parse_position
 from cuesta.geometry.errors import InputError, prefix_errors, quote_value
 from cuesta.geometry.files.maps.features import KIND_COLUMN, NAME_COLUMNS, Feature, Reading, parse_kind
 from cuesta.geometry.files.maps.items import Kind
 from cuesta.geometry.files.maps.name_columns import infer_corner_names
-from cuesta.geometry.files.tables.columns import normalize_column_name
 from cuesta.geometry.files.tables.formula_errors import refuse_formula_errors
 from cuesta.geometry.files.tables.rows import Row, TableLayout, read_rows
 from cuesta.geometry.files.tables.sheets import Sheet
@@ -52,7 +52,7 @@ _UNIT_WORDS = {"deg", "degrees", "grados", "dec", "decimal", "decimales", "dd", 
 _NOTATION = re.compile(
     r"""\b(?:
         (?:wgs|nad|etrs|ed|gda|nzgd|sirgas|epsg)[ :-]?\d*  # a datum
-        | (?:[dg]\W+m\W+s|[dg]ms|ss)(?:\.s+)? | s\.s+  # a format with seconds
+        | (?:[dg]\W+m\W+s|[dg]ms|[dg]*m*ss)(?:\.s+)? | s\.s+  # a format with seconds
         | \w(?:\.\w)+  # an abbreviation such as G.P.S.
     )\b | \bw/(?=[\so])  # with, without""",
     re.IGNORECASE | re.VERBOSE,
@@ -61,8 +61,8 @@ _SIGN_EXPLANATION = re.compile(
     r"[<>=+\N{MINUS SIGN}]|(?<!\w)-\w|\b(?:neg|pos|minus|menos)|-\W*(?:for|is|means|para)\b|\b(?:is|es)\W*-",
     re.IGNORECASE,
 )
-# This matches whole words, because a column such as "hemlock" or "hembra" can have N or S for no or yes.
-_HEMISPHERE_HEADER = re.compile(r"hemi?s(?:ph|f)\w*|hem(?:is?)?(?:\d*|lat\w*|lon\w*|ns|ew|eo|x|y)")
+# This is more than a prefix, because a column such as "hemlock" or "hembra" can have N or S for no or yes.
+_HEMISPHERE_HEADER = re.compile(r"[\W_]*hem(?:is|i?(?:lat|lon|lng|[nsewoxy]{0,2}(?![a-z])))")
 _HEMISPHERES = re.compile(
     "(?:(?P<N>n|north|northern|norte|nor)|(?P<S>s|south|southern|sur|sud))?"
     "(?:(?P<E>e|east|eastern|este|oriental)|(?P<W>w|o|west|western|oeste|occidental))?"
@@ -144,7 +144,7 @@ def _find_hemisphere_indices(rows: Sequence[Row], axis: str, reading: Reading) -
     return indices + [
         index
         for index, name in enumerate(first.header)
-        if _HEMISPHERE_HEADER.fullmatch(normalize_column_name(name))
+        if _HEMISPHERE_HEADER.match(fold_name(name))
         and index not in first.column_indices.values()
         and any(axis in _parse_hemispheres(row.cells[index]) for row in rows)
     ]
