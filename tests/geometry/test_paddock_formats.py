@@ -342,3 +342,10 @@ def test_an_unclear_header_is_refused_only_with_unsigned_angles(remark):
     with pytest.raises(InputError, match="leaves the hemisphere of '40' unclear"):
         read_items(template.format(remark, "").encode(), "a.csv")
     assert [5, -40] in read_geometries(template.format(remark, "-").encode(), "a.csv")["a"]["coordinates"][0]
+
+
+def test_a_hemisphere_in_only_the_first_row_is_refused_unless_it_changes_no_sign():
+    template = "Hemisphere,lat,lon\n{},40,-5\n,40.01,-5\n,40.01,-5.01"
+    assert [-5, 40.01] in read_geometries(template.format("N").encode(), "a.csv")["a"]["coordinates"][0]
+    with pytest.raises(InputError, match="hemisphere"):
+        read_items(template.format("S").encode(), "a.csv")

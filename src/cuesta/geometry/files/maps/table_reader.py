@@ -129,6 +129,11 @@ def _select_hemisphere_columns(rows: Sequence[Row], reading: Reading) -> None:
                 # An unknown word, or two different hemispheres, fit no angle.
                 values = {_parse_hemispheres(cell).get(axis, cell) for cell in cells if cell}
                 row.values[field] = "/".join(sorted(values))
+        # A column with only N, or only E, changes no sign, so an empty cell of it leaves no doubt.
+        if {row.values.get(field) for row in rows} == {HEMISPHERES_BY_AXIS[axis][0], ""}:
+            for row in rows:
+                if not row.values[field]:
+                    del row.values[field]
 
 
 def _find_hemisphere_indices(rows: Sequence[Row], axis: str, reading: Reading) -> list[int]:
