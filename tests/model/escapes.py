@@ -119,6 +119,7 @@ async def _check_events(world, ranch, name, uplink, is_new):
     has_rejoined = uplink.frame.session_number > 0
     excess_count = count - device.reports.max_escape_count
     if excess_count > 0:
+        world.counts["reports of an escape with a further event"] += 1
         max_count = (
             excess_count if has_clock_stepped and has_rejoined else _count_possible_returns(world, device)
         )

@@ -8,7 +8,10 @@ from tests.restores.sequences import Restore, replay_steps
 
 @mark_open_bug()
 async def test_escape_with_a_lost_report_after_a_restore_has_one_event(tmp_path):
-    """docs/reference/time.md#escapes: each escape has one event."""
+    """docs/reference/time.md#escapes: each escape has one event.
+
+    The model accepts a further event here if its escape is uncertain, so this test reads the model's count.
+    """
     report = steps.ExchangeFrames(("c0",), 1)
     sequence = [
         steps.Operate(SaveEdit("fence", "cows", shape="A")),
@@ -19,6 +22,7 @@ async def test_escape_with_a_lost_report_after_a_restore_has_one_event(tmp_path)
         *([] if IS_CONTROL else [Restore([("empty", 0)])]),
         *(report, steps.SetCoverage(("c0",)), report, steps.SetCoverage(), report),
     ]
-    error = (await replay_steps(tmp_path, msgspec.json.Encoder().encode_lines(sequence).decode())).error
-    assert error is None or error.subject == "two events for one escape"
-    assert_no_violations([str(error)] if error else [])
+    result = await replay_steps(tmp_path, msgspec.json.Encoder().encode_lines(sequence).decode())
+    assert result.error is None, result.format_failure()
+    has_further_event = result.counts["reports of an escape with a further event"] > 0
+    assert_no_violations(["two events for one escape"] if has_further_event else [])
