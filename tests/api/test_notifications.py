@@ -100,6 +100,17 @@ async def test_a_silence_only_defers_the_event_for_an_animal_that_has_not_entere
     assert events.count(("animal_not_entered", dev_eui)) == expected_count
 
 
+async def test_an_open_handover_counts_only_half_an_hour_after_a_silence(ranch):
+    timeline = Timeline(ranch)
+    dev_eui, other_dev_eui, _ = ranch.dev_euis
+    fields = {"handover": HandoverState.OPEN, "reported_version": (await ranch.move_herd()).version}
+    events = await timeline.advance(600, [dev_eui], **fields)
+    events += await timeline.advance(7200, [other_dev_eui])
+    events += await timeline.advance(1200, [dev_eui], **fields)
+    assert ("animal_not_entered", dev_eui) not in events
+    assert ("animal_not_entered", dev_eui) in await timeline.advance(900, [dev_eui], **fields)
+
+
 async def test_a_farmer_chooses_events_but_never_sees_a_url_or_a_secret(ranch):
     await ranch.admin.notifications.put_destination("ana", DestinationRequest(url=EMAIL_URL))
     request = DestinationRequest(

@@ -14,6 +14,7 @@ from cuesta.storage.ranches.event_log import NewEvent, append_events
 ENTRY_TIMEOUT_S = 7200
 LOW_BATTERY_PERCENT = 15
 RECHARGED_BATTERY_PERCENT = 25  # A solar collar's charge varies during a day.
+_MAX_STATUS_INTERVAL_S = 1800  # A collar with small reports states its open fences within this time.
 _HAS_NOT_ENTERED = f"({REPORTED_CONTAINMENT} = {Containment.NOT_ENTERED} OR handover <> {HandoverState.NONE})"
 
 # A silence only defers `animal_not_entered`, unless another fence is due, which starts another walk.
@@ -51,11 +52,26 @@ _UPDATE_CONDITIONS = f"""
     ORDER BY 1, 2, 3 ON CONFLICT DO NOTHING
 """
 
+# The first reports after a silence can be too small to show that a handover has ended.
+_POSTPONE_HANDOVERS = f"""
+    UPDATE collar_conditions c SET due_at = now + {_MAX_STATUS_INTERVAL_S}
+    FROM (VALUES ($1::text, $2::float8)) AS times (ranch_id, now)
+    WHERE c.ranch_id = times.ranch_id AND type = 'animal_not_entered'
+        AND due_at < now + {_MAX_STATUS_INTERVAL_S} AND EXISTS (
+            SELECT FROM contacts WHERE dev_eui = c.dev_eui AND seen_at < now - {links.SILENCE_S}
+                AND {REPORTED_CONTAINMENT} IS DISTINCT FROM {Containment.NOT_ENTERED} OFFSET 0
+        )
+"""
+
 _CLAIM_DUE_CONDITIONS = f"""
     UPDATE collar_conditions c SET due_at = NULL
     FROM (VALUES ($1::text, $2::float8)) AS times (ranch_id, now), contacts
     WHERE c.ranch_id = times.ranch_id AND contacts.dev_eui = c.dev_eui AND due_at <= now
-        AND (type <> 'animal_not_entered' OR ({_HAS_NOT_ENTERED} AND seen_at >= now - {links.SILENCE_S}))
+        AND (type <> 'animal_not_entered' OR (
+            {_HAS_NOT_ENTERED} AND seen_at >= now - {links.SILENCE_S}
+            -- A later small report with the stored version has no containment.
+            AND (stored_reported_at > reported_at) IS NOT TRUE
+        ))
     RETURNING c.ranch_id, type, now, c.dev_eui, NULL, jsonb_strip_nulls(jsonb_build_object(
         'battery_percent', battery_percent,
         'position', CASE WHEN longitude IS NOT NULL THEN ARRAY[
@@ -68,5 +84,6 @@ _CLAIM_DUE_CONDITIONS = f"""
 async def announce_conditions(database: Database, ranch_id: str, now: float) -> None:
     async with database.write(reuses_plans=True, is_poll=True) as connection:
         await connection.execute(_UPDATE_CONDITIONS, ranch_id, now)
+        await connection.execute(_POSTPONE_HANDOVERS, ranch_id, now)
         rows = await connection.fetch(_CLAIM_DUE_CONDITIONS, ranch_id, now)
         await append_events(connection, [NewEvent(*row) for row in rows])
