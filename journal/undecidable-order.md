@@ -155,3 +155,6 @@ The model-based test raised two events for one escape in about 1 of 70 sequences
 | 55000004 | The collar lost its storage, and the animal entered the reissued fence unreported. | Both events are right, and the model was corrected. |
 
 The undecidable case is decided only from the reports. A downlink that the collar has provably received since could sometimes show that they were live, which is an expected failure in `test_report_order.py`.
+
+Seed 58000270 stays open. The backend's clock stepped back during an escape, and reports from before the first fence were replayed. The next escaped report was
+placed before them and its predecessor, and raised a further event. Its counter orders it, but no change of the placement's costs was tried.
