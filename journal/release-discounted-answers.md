@@ -30,6 +30,9 @@ These are the second tester's cases on a real node, with two collars at SF12. Re
 
 **Wrong guess:** that the stream alone would do. Until the unread answers shared the transmitter's time, 100 sensors still blocked one collar, and 200 both.
 
+A third tester showed that a server whose clock was 10 s ahead blocked releases on an idle gateway. No entry matched the node's clock, so the stream never counted as current, and a
+read of a busy log never ended. A stream now also counts once the offset between its timestamps and their arrival has been stable for 15 s.
+
 **What has no fix.** Take a gateway that has sent 26 s, and four SF12 uplinks of such sensors in the last 10 s. In one history they get no answers, and a release is legal. In the
 other they get the longest, and it is not. Every input up to the collar's receive window is equal. The release waits, which breaks no promise in either history: the collar gets it
 with an uplink that follows fewer sensors, or once airtime has expired. A global API key removes the doubt.
@@ -37,5 +40,5 @@ with an uplink that follows fewer sensors, or once airtime has expired. A global
 **Cost.** That delay, from about two thirds of an allowance on. One more connection, with up to 100 streams, each of which makes the server poll its Redis once a second.
 The stream follows ChirpStack's source, and has not run against a real server.
 
-**Tests.** The last four tests of `tests/storage/test_airtime.py`, the last of `tests/storage/test_known_issues.py`, `tests/server/test_followed_logs.py`, and
+**Tests.** The last four tests of `tests/storage/test_airtime.py`, the last of `tests/storage/test_known_issues.py`, `tests/server/test_followed_logs.py`, the last two of `tests/integrations/test_frame_logs.py`, and
 `tests/reproductions/test_release_beside_sensors.py`, in which release 0.4.1 reaches 38.7 s.

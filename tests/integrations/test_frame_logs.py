@@ -12,6 +12,7 @@ from chirpstack_api import api
 
 from cuesta.integrations.chirpstack import records
 from cuesta.integrations.chirpstack.api import ChirpStackApi
+from cuesta.integrations.chirpstack.stream_lag import StreamLag
 
 
 def build_entry(description, age_s, counter=0):
@@ -79,3 +80,14 @@ async def test_a_followed_gateway_log_starts_only_after_the_stored_entries():
     assert first_log.last_timestamp - first_log.first_timestamp == pytest.approx(7200)
     assert first_log.last_timestamp < second_log.last_timestamp
     assert len(first_log.downlinks) == len(second_log.downlinks) == 2
+
+
+@pytest.mark.parametrize("clock_error_s", [0, 10, -10, 7200, -7200])
+def test_a_busy_stream_is_current_only_after_its_stored_entries_whatever_the_clock(clock_error_s):
+    """The stream has caught up with the log at time 100, and stalls from 200 to 220."""
+    lag = StreamLag(5)
+    stored_ages_s = [lag.record_entry(2 * now - 100 + clock_error_s, now) for now in range(80)]
+    ages_s = [lag.record_entry(now - 0.5 + clock_error_s, now) for now in range(100, 200)]
+    assert stored_ages_s == [None] * 80
+    assert all(age_s is not None and 0.5 <= age_s <= 1 for age_s in ages_s[16:])
+    assert lag.record_entry(200 + clock_error_s, 220) is None

@@ -1,7 +1,6 @@
 """A gateway's open log stream decides the assumptions about the devices of another tenant."""
 
 import asyncio
-import time
 from collections import Counter
 from contextlib import aclosing
 from unittest.mock import Mock
@@ -65,8 +64,7 @@ class Node:
 
 
 @pytest.fixture
-async def node(monkeypatch):
-    monkeypatch.setattr(followed_logs, "time", Mock(wraps=time, time=lambda: NOW))
+async def node():
     new_node = Node()
     async with aclosing(new_node.tasks):
         yield new_node
@@ -76,7 +74,7 @@ async def node(monkeypatch):
 async def test_a_log_decides_only_uplinks_before_its_end(node, age_s, answer_count, expected_count):
     assert node.account.get_used_s(NOW) == pytest.approx(UPLINK_COUNT * MAX_FRAME_S)
     answers = [LoggedDownlink(NOW - 35, "hill", CHANNEL, 51)] * answer_count
-    await node.send_message(GatewayLog(0, NOW - age_s, answers))
+    await node.send_message(GatewayLog(0, NOW - age_s, answers, lag_s=max(age_s - 1, 0)))
     assert node.account.get_used_s(NOW) == pytest.approx(expected_count * MAX_FRAME_S)
 
 

@@ -83,6 +83,7 @@ class GatewayLog(Struct, frozen=True):
     first_timestamp: float
     last_timestamp: float
     downlinks: list[LoggedDownlink]
+    lag_s: float = 0.0  # A read that had ended this much earlier could have returned the same entries.
 
 
 class GatewayHour(Struct, frozen=True):

@@ -10,6 +10,7 @@ import msgspec
 from chirpstack_api import api
 
 from cuesta.integrations.chirpstack.api import ChirpStackApi
+from cuesta.integrations.chirpstack.stream_lag import POLL_INTERVAL_S, StreamLag
 from cuesta.integrations.errors import NetworkServerError
 from cuesta.lorawan.airtime import DataRate
 from cuesta.lorawan.duty_cycle import HOUR_S
@@ -21,7 +22,6 @@ _LOG_IDLE_TIMEOUT_S = 1.5
 _GATEWAY_LOG_IDLE_TIMEOUT_S = 5.0
 _FOLLOWED_LOG_IDLE_TIMEOUT_S = 600.0
 _MAX_LOG_READ_DURATION_S = 120.0
-_MAX_CLOCK_ERROR_S = 5.0
 _JOIN_ACCEPT_PAYLOAD_BYTES = 20  # A data frame with this payload is as long as an accept with a channel list.
 _MAX_MAC_COMMAND_BYTES = 6  # The log has the commands on port 0 decoded, without their length.
 
@@ -56,17 +56,19 @@ async def follow_gateway_log(server: ChirpStackApi, gateway_id: str) -> AsyncGen
     """
     request = api.StreamGatewayFramesRequest(gateway_id=gateway_id)
     method = api.InternalServiceStub(server.channel).StreamGatewayFrames
-    first_timestamp = current_since = inf
+    first_timestamp = inf
+    lag = StreamLag(_GATEWAY_LOG_IDLE_TIMEOUT_S)
     downlinks: list[LoggedDownlink] = []
     async with aclosing(server.read_stream(method, request, _FOLLOWED_LOG_IDLE_TIMEOUT_S)) as stream:
         async for entry in stream:
             now, timestamp = time.time(), get_timestamp(entry)
             first_timestamp = max(min(first_timestamp, timestamp), timestamp - 2 * HOUR_S)
             downlinks += _list_downlinks([entry], gateway_id)
-            current_since = min(current_since, now) if _is_current(entry, now) else inf
-            if now > current_since + _GATEWAY_LOG_IDLE_TIMEOUT_S:
+            if (age_s := lag.record_entry(timestamp, now)) is not None:
                 downlinks = [each for each in downlinks if each.timestamp >= first_timestamp]
-                yield GatewayLog(first_timestamp, timestamp, downlinks.copy())
+                yield GatewayLog(
+                    first_timestamp, timestamp, downlinks.copy(), max(age_s - POLL_INTERVAL_S, 0.0)
+                )
 
 
 def _list_downlinks(entries: Iterable[Any], gateway_id: str) -> list[LoggedDownlink]:
@@ -74,24 +76,19 @@ def _list_downlinks(entries: Iterable[Any], gateway_id: str) -> list[LoggedDownl
     return log.join_accepts + log.answers
 
 
-def _is_current(entry: Any, now: float) -> bool:
-    return abs(get_timestamp(entry) - now) < _MAX_CLOCK_ERROR_S
-
-
 async def _read_log(server: ChirpStackApi, method: Any, request: Any, idle_timeout_s: float) -> list[Any]:
     """Return all stored entries, or raise NetworkServerError. The newest come last, so a part is of no use.
 
-    A busy stream never pauses. It is complete once its entries have been current for `idle_timeout_s`.
+    A busy stream never pauses. It is complete once its entries are current.
     """
     started_at = time.time()
-    current_since = inf
+    lag = StreamLag(idle_timeout_s)
     entries = []
     async with aclosing(server.read_stream(method, request, idle_timeout_s)) as stream:
         async for entry in stream:
             entries.append(entry)
             now = time.time()
-            current_since = min(current_since, now) if _is_current(entry, now) else inf
-            if now > current_since + idle_timeout_s:
+            if lag.record_entry(get_timestamp(entry), now) is not None:
                 break
             if now > started_at + _MAX_LOG_READ_DURATION_S:
                 raise NetworkServerError(

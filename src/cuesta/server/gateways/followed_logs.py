@@ -5,7 +5,6 @@ A read of a whole log takes many seconds, in which every uplink of another tenan
 """
 
 import asyncio
-import time
 from contextlib import aclosing
 from math import inf
 
@@ -21,7 +20,7 @@ from cuesta.server.runtime.tasks import BackgroundTasks
 _MAX_STREAM_COUNT = 100  # A server or a proxy allows at least this many on one connection.
 _MAX_ASSUMPTION_AGE_S = 600.0
 _REOPEN_INTERVAL_S = 90.0  # A new stream starts with the whole log.
-_POLL_INTERVAL_S = 1.0  # The server sends the new entries this often.
+_MIN_UPDATE_INTERVAL_S = 1.0
 
 
 class FollowedLogs:
@@ -79,9 +78,9 @@ class FollowedLogs:
     def _apply_log(self, account: AirtimeAccount, log: GatewayLog, now: float) -> None:
         """A silent stream can have failed, so `log` shows nothing beyond its last entry."""
         assumptions = account.assumptions
-        read_at = now - max(time.time() - log.last_timestamp - _POLL_INTERVAL_S, 0.0)
+        read_at = now - log.lag_s
         if (
-            read_at > assumptions.log.measured_at + _POLL_INTERVAL_S
+            read_at > assumptions.log.measured_at + _MIN_UPDATE_INTERVAL_S
             and assumptions.sum_unlogged_s(now) > 0
             and account.is_busy(now)
         ):
