@@ -13,8 +13,9 @@ from cuesta.deploy.recovery.peer import is_disconnected_standby
 from cuesta.deploy.recovery.wal_position import (
     HAS_REPLAYED_ALL_WAL,
     WalPosition,
-    read_last_fork_lsn,
+    has_wal_gap,
     read_last_record_position,
+    read_timeline_starts,
 )
 
 CHECK_INTERVAL_S = 5
@@ -56,7 +57,12 @@ async def _find_unrecoverable_position(client: Client, config: DatabaseStartConf
     for peer in config.peers.values():
         await query_value(peer.superuser_url, DROP_INVALID_SLOTS)
         oldest_lsn = await query_value(peer.superuser_url, OLDEST_PRIMARY_LSN)
-        if oldest_lsn and (position.lsn < oldest_lsn or await _has_diverged_before_fork(config, status)):
+        if oldest_lsn and (
+            position.lsn < oldest_lsn
+            # A rewind copies the primary's segments, which can start after the fork.
+            or await asyncio.to_thread(has_wal_gap, Path(config.data_directory), int(oldest_lsn))
+            or await _has_diverged_before_fork(config, status)
+        ):
             return position
     return None
 
@@ -67,7 +73,8 @@ async def _has_diverged_before_fork(config: DatabaseStartConfig, status: dict[st
     A primary that resumed from a snapshot has written its own records there. Patroni compares only the LSNs.
     """
     wal = status.get("xlog", {})
-    fork_lsn = await asyncio.to_thread(read_last_fork_lsn, Path(config.data_directory))
+    starts = await asyncio.to_thread(read_timeline_starts, Path(config.data_directory))
+    fork_lsn = max(starts.values(), default=0)
     end_lsn = min(wal.get("received_location") or 0, fork_lsn)
     return (wal.get("replayed_location") or end_lsn) < end_lsn and await query_condition(
         config.local_node.superuser_url, HAS_REPLAYED_ALL_WAL

@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import struct
 import subprocess
 from contextlib import suppress
 from pathlib import Path
@@ -13,9 +14,12 @@ from cuesta.deploy.recovery.peer import Peer
 
 SEGMENT_NAME_PATTERN = "[0-9A-F]" * 24  # The first 8 digits are the timeline.
 RECORD_LSN_PATTERN = re.compile(rb"^rmgr: .*? lsn: (\w+)/(\w+),", re.MULTILINE)
-FORK_LSN_PATTERN = re.compile(rb"^\d+\t(\w+)/(\w+)\t", re.MULTILINE)
+FORK_PATTERN = re.compile(rb"^(\d+)\t(\w+)/(\w+)\t", re.MULTILINE)
 # The startup process waits for this interval only when neither pg_wal nor a primary has more WAL.
 HAS_REPLAYED_ALL_WAL = "SELECT true FROM pg_stat_activity WHERE wait_event = 'RecoveryRetrieveRetryInterval'"
+SEGMENT_BYTES = 2**24
+
+_REDO_LSN = struct.Struct("40xQ")  # This is checkPointCopy.redo in pg_control.
 
 
 class WalPosition(NamedTuple):
@@ -43,13 +47,32 @@ def read_last_record_position(pg_waldump: str, data_directory: Path) -> WalPosit
     raise ClusterError(f"{data_directory} has no readable WAL record: {result.stderr.decode().strip()}")
 
 
-def read_last_fork_lsn(data_directory: Path) -> int:
-    """Return the start of the latest timeline of which the server has a history file, or 0."""
+def read_timeline_starts(data_directory: Path) -> dict[int, int]:
+    """Return the first LSN of each timeline in the latest history file that is not empty, oldest first."""
     with suppress(OSError):  # A copy or rewind can move the directory.
         for path in sorted((data_directory / "pg_wal").glob("*.history"), reverse=True):
-            for high, low in reversed(FORK_LSN_PATTERN.findall(path.read_bytes())):
-                return int(high, 16) << 32 | int(low, 16)
-    return 0
+            if forks := FORK_PATTERN.findall(path.read_bytes()):
+                timelines = [*(int(parent) for parent, _, _ in forks), int(path.stem, 16)]
+                lsns = [0, *(int(high, 16) << 32 | int(low, 16) for _, high, low in forks)]
+                return dict(zip(timelines, lsns, strict=True))
+    return {}
+
+
+def has_wal_gap(data_directory: Path, end_lsn: int) -> bool:
+    """Return whether pg_wal lacks a segment that a replay from the last checkpoint needs before `end_lsn`."""
+    if not (starts := read_timeline_starts(data_directory)):
+        return False
+    try:  # The files are listed first, because a later checkpoint deletes some.
+        names = {path.name for path in (data_directory / "pg_wal").iterdir()}
+        [redo_lsn] = _REDO_LSN.unpack_from((data_directory / "global/pg_control").read_bytes())
+    except (OSError, struct.error):
+        return False
+    for number in range(redo_lsn // SEGMENT_BYTES, end_lsn // SEGMENT_BYTES):
+        timeline = max(each for each, lsn in starts.items() if lsn // SEGMENT_BYTES <= number)
+        high, low = divmod(number, 2**32 // SEGMENT_BYTES)
+        if f"{timeline:08X}{high:08X}{low:08X}" not in names:
+            return True
+    return False
 
 
 async def fetch_final_positions(client: Client, peers: dict[str, Peer]) -> dict[str, WalPosition]:
