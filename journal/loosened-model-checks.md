@@ -53,6 +53,7 @@ The stricter model then failed on these seeds, each time because its own predict
 | 53000853 | A report that adds a risk after an import's preview causes `import_changed`. A second preview must show that risk. |
 | 53000915 | A release replaces the lost version of a retired collar, and says so. |
 | 56000683 | The backup also knows a retired collar's undelivered release. |
+| 57000823 | A cancellation in a herd without a due move had made its author that of every such herd. |
 | 32000205 | A reused collar that has left its former fence, and is inside its new animal's, raises no escape. |
 
 ## New checks

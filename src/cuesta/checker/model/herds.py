@@ -116,6 +116,8 @@ def _add_herd(ranch: RanchModel, label: str, herd_id: str, source_key: str | Non
         return tuple(move._replace(name=f"{key}/{move.name}") for move in moves)
 
     ranch.timelines[key] = copy_moves(ranch.timelines[source_key]) if source_key else ()
+    if author := ranch.reassigning_authors.get(source_key or ""):
+        ranch.reassigning_authors[key] = author
     for move in ranch.timelines[key]:
         if author := ranch.reassigning_authors.get(move.name.removeprefix(f"{key}/")):
             ranch.reassigning_authors[move.name] = author

@@ -79,7 +79,7 @@ class RanchModel:
     changes: dict[str, Change] = field(default_factory=dict)  # The key is the change's label.
     paddock_shapes: dict[str, str] = field(default_factory=dict)
     # This maps a move's name to the sequence and the author of the latest undo or cancellation that saved
-    # this due move as a new edit.
+    # this due move as a new edit. For a timeline without a due move, the key is the timeline key.
     reassigning_authors: dict[str, tuple[int, str]] = field(default_factory=dict)
     reassigned_moves: set[tuple[str, str]] = field(default_factory=set)  # Each is a timeline key and a name.
     # The API has shown, since the latest operation, that all collars of these herds have these due moves.

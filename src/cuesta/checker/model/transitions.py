@@ -54,7 +54,7 @@ def apply_operation(
     }
     if isinstance(operation, _Reversal):
         ranch.reassigning_authors |= {
-            ranch.get_current_move(key).name: (len(ranch.changes), author) for key in deltas
+            ranch.get_current_move(key).name or key: (len(ranch.changes), author) for key in deltas
         }
         # A move that stays due keeps its lack of a handover only while a collar may lack it.
         ranch.reassigned_moves |= {

@@ -109,9 +109,10 @@ def protect_later_moves(before: RanchModel, ranch: RanchModel, undo: operations.
             if move.sequence > change.sequence
         ]
     elif isinstance(undo, operations.UndoEdit) and undo.scheduled_moves == "cancel":
+        herd_keys = [*before.herd_keys.values(), *(collar.herd_key for collar in before.collars.values())]
         assignments = [
-            before.reassigning_authors.get(move.name, (move.sequence, move.author))
-            for old_moves, moves in pair_plans(before, ranch)
+            before.reassigning_authors.get(move.name or herd_key, (move.sequence, move.author))
+            for herd_key, (old_moves, moves) in zip(herd_keys, pair_plans(before, ranch), strict=True)
             for move in set(old_moves).difference(moves or ())
         ]
         authors += [author for sequence, author in assignments if sequence > change.sequence]
