@@ -10,6 +10,8 @@ equal timeline, and the [replication guard](memory-snapshots.md) took the longer
 machine is then rewound, and the archive's segments keep distinct names. Comparing history files at its start was rejected, because both
 promotions can fork at the same position.
 
-**Limit.** If the third machine returns between the creation of those files and the promotion, that standby needs `patronictl reinit`.
+**Limits.** These come from reading the code. If the third machine returns between the creation of those files and the promotion, that standby needs
+`patronictl reinit`. A second resumption takes the first one's timeline again if no other machine has followed that. The empty
+files can replace the absent machine's history in the archive, on whose timeline no commit was acknowledged.
 
 **Test.** `test_machine_that_was_promoted_alone_rejoins_after_a_resumption` in `tests/cluster/test_resumption.py`.
