@@ -15,6 +15,7 @@ collars of which the response says nothing.
 **Wrong guess.** An earlier failure of the model had been taken for the model's error, and excused for every collar that
 entered service. That exemption now ends with a confirmed or warned removal, or with any later choice of a farmer.
 
-**Cost.** None.
+**Cost.** A reused collar has no due fence, so its registration needs no confirmation. In a herd without a fence it now loses a
+lost fence after that warning alone, as it would lose any other fence.
 
 **Test.** The three removals in `tests/model/test_restores.py`, and "transfer that states no removal" as their control.

@@ -54,7 +54,7 @@ The stricter model then failed on these seeds, each time because its own predict
 | 53000915 | A release replaces the lost version of a retired collar, and says so. |
 | 56000683 | The backup also knows a retired collar's undelivered release. |
 | 57000823 | A cancellation in a herd without a due move had made its author that of every such herd. |
-| 32000205 | A reused collar that has left its former fence, and is inside its new animal's, raises no escape. |
+| 32000205 | A reused collar that has left its former fence, and is inside its new animal's, raises no escape. The model accepts either result for such a report, because one without a position or a known order can still raise an uncertain escape. |
 
 ## New checks
 

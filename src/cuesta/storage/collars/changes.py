@@ -42,6 +42,7 @@ _PAGE_SIZE = 2000  # Reading or freeing a page blocks the event loop for a few m
 
 _Versions = tuple[int, ...]
 
+# The concatenation rules out a scan of the ranch's receipts for each collar, whatever the statistics say.
 _SELECT_COLLARS = f"""
     SELECT dev_eui, key, retired_at, confirmed_version, confirmed_at, stored_version, seen_at, cohort_id,
         held_versions[:CASE WHEN capabilities IS NULL THEN 8 ELSE 255 END], capabilities,
@@ -49,7 +50,7 @@ _SELECT_COLLARS = f"""
             WHERE r.dev_eui = c.dev_eui AND version = confirmed_version LIMIT 1) AS is_confirmed_here,
         CASE WHEN desired_version > confirmed_version AND cardinality(held_versions) > 2 THEN ARRAY(
             SELECT (version, kind, previous_fingerprint) FROM receipts r
-            WHERE r.dev_eui = c.dev_eui AND r.ranch_id = $1 AND version <= confirmed_version
+            WHERE r.dev_eui = c.dev_eui AND r.ranch_id || '' = $1 AND version <= confirmed_version
                 AND version >= least(
                     confirmed_version,
                     CASE WHEN capabilities IS NOT NULL THEN coalesce(settled_version, 0) + 1 END
