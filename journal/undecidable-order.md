@@ -136,7 +136,8 @@ After a restore without the uplink order, escapes are uncertain until the collar
 That search still hid 4 escapes, and searches at higher fault rates hid two more. In each, a new owner lacked an accepted uplink, the counter was reset, and the
 uplink's replay ended an escape.
 
-- If a new owner first hears a rejoin or a reset, a return needs a challenge for the next 32 counters. Such a return shows one report late.
+- If a new owner first hears a rejoin or a reset, a return needs a challenge for the next 32 counters. This includes a clean restart of the node. An escape that ends within
+  those counters is uncertain. Its return shows one report late, or four reports late with 11-byte reports, which carry the answer and the containment in turn.
 - If a collar with a fence has no stored order, its first report is committed before its webhook succeeds.
 
 A challenge for every return after a gap was rejected: a webhook that fails in a takeover leaves a gap too, and the promise check requires that return at once.
