@@ -141,8 +141,13 @@ uplink's replay ended an escape.
 - If a collar with a fence has no stored order, its first report is committed before its webhook succeeds.
 
 A challenge for every return after a gap was rejected: a webhook that fails in a takeover leaves a gap too, and the promise check requires that return at once.
-What remains is a reset of which no uplink arrives until it has passed the stored counter. Its two histories are in
+One remaining case is a reset of which no uplink arrives until it has passed the stored counter. Its two histories are in
 `test_an_invisible_counter_reset_hides_an_escape_only_until_its_next_report`. Only a challenge before every return would be safe for both.
+
+Of 100,000 runs from seed 2,000,000, none then had a wrong certain end, and 2004374 and 2070971 hid an escape. In both, the counter was reset while the
+network server's clock stepped back by 600 s. The escaped report thus had a lower counter and an earlier timestamp than the latest inside one, as a delayed
+webhook has. The escape is not shown until a later report. Showing every such report as a present escape until a challenge is answered would be safe, but
+was not tried: each delayed webhook of an ended escape would then show the animal as escaped. Both seeds are expected failures in `test_escape_order.py`.
 
 ## Further events after a restore
 

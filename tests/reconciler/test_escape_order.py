@@ -120,6 +120,13 @@ def test_a_replay_of_an_uplink_that_a_crash_erased_before_a_counter_reset_hides_
     assert world.hidden_escapes == []
 
 
+@pytest.mark.xfail(strict=True, reason="A lower counter with an earlier timestamp looks like a delay.")
+@pytest.mark.parametrize("seed", [2004374, 2070971])
+def test_a_counter_reset_during_a_backward_clock_step_hides_no_escape(seed):
+    [(_, world)] = run_worlds(FAULTS, [seed])
+    assert world.hidden_escapes == []
+
+
 @pytest.mark.xfail(strict=True, reason="A delayed report at a rejoin gets an estimated time.")
 def test_delays_and_losses_at_a_rejoin_divide_no_escape():
     [(_, world)] = run_worlds(DECIDABLE_FAULTS, [931])
