@@ -37,7 +37,13 @@ read of a busy log never ended. A stream now also counts once the offset between
 other they get the longest, and it is not. Every input up to the collar's receive window is equal. The release waits, which breaks no promise in either history: the collar gets it
 with an uplink that follows fewer sensors, or once airtime has expired. A global API key removes the doubt.
 
-**Cost.** That delay, from about two thirds of an allowance on. One more connection, with up to 100 streams, each of which makes the server poll its Redis once a second.
+A stream with a constant delay of over 5 s cannot be told from a server whose clock is behind. It counts as current, so the answers within that delay are missed. Distrusting both
+blocked releases.
+
+After a burst of sensors, a silent stream proves nothing about its last 10 s. The log is read again once a release is loaded, so a collar that reports during that read, in the first
+7 to 17 s, waits for its next uplink. Release 0.4.1 sent it. Both cases are expected failures in `tests/reconciler/test_known_airtime_issues.py`.
+
+**Cost.** Those delays, the first from about two thirds of an allowance on. One more connection, with up to 100 streams, each of which makes the server poll its Redis once a second.
 The stream follows ChirpStack's source, and has not run against a real server.
 
 **Tests.** The last four tests of `tests/storage/test_airtime.py`, the last of `tests/storage/test_known_issues.py`, `tests/server/test_followed_logs.py`, the last two of `tests/integrations/test_frame_logs.py`, and

@@ -8,7 +8,7 @@ cycle. Only an emergency release may do that. So could the notice that activates
 **Fix.** The store marks the assignment, by its edit's kind. An urgent undo or cancellation that leaves no fence still counts, because it can restate a release that has not arrived.
 
 A tester showed on a real node that this caused a regression: the console's **Remove fence**, sent before a release had arrived, superseded it, and no collar was released.
-A removal now also counts for each collar that has an unconfirmed release among its superseded versions.
+A removal now also counts for each collar that has an unconfirmed release among its superseded versions, unless an undo or another immediate fence has followed it.
 
 **Cost.** Where `check` fails, an urgent removal waits like a fence.
 

@@ -38,3 +38,11 @@ async def test_a_record_names_the_unconfirmed_release_that_a_removal_supersedes(
     assert {any(each.is_release for each in record.superseded) for record in await load_records(farmer)} == {
         True
     }
+
+
+async def test_the_undo_of_a_release_follows_it_among_the_superseded_versions(farmer, collars):
+    await farmer.post("/release")
+    await farmer.post("/release/undo")
+    await farmer.move(None, urgent=True)
+    *_, release, undo = (await load_records(farmer))[0].superseded
+    assert (release.is_release, bool(undo.fence.rings), undo.activate_at) == (True, True, None)

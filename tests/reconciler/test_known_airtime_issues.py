@@ -1,6 +1,7 @@
 """Open issues of airtime and queues. `CONTROL=1` omits each trigger."""
 
 from cuesta.domain.airtime import grant_lease
+from cuesta.integrations.chirpstack.stream_lag import StreamLag
 from cuesta.lorawan.events import Reception
 from cuesta.lorawan.regions import EU868
 from cuesta.lorawan.server_records import DownlinkCounters
@@ -108,3 +109,24 @@ def test_a_delayed_push_of_a_former_owner_queues_no_second_fragment():
     assert queued_payloads
     if (queue_length := len(queued_payloads + delayed_payloads)) > 1:
         raise ViolationError(f"{queue_length} fragments are queued")
+
+
+def test_an_idle_gateway_sends_a_release_at_once_after_a_burst_of_unanswered_sensors():
+    """PLAN14: the log's stream has been silent since the burst. In the control, it has a later entry."""
+    driver = Driver(RELEASE)
+    burst_at = driver.now - 30
+    for _ in range(15):
+        driver.account.charge_other_frames(burst_at, MAC_FRAME_S, is_assumed=True)
+    read_at = burst_at + 20 * IS_CONTROL
+    log = Measurement(read_at, [], [], is_complete=True, unlisted_since=read_at - 10)
+    driver.account.assumptions.record_log(log)
+    if not driver.request_payload(driver.collar, after_s=1, spreading_factor=12):
+        raise ViolationError("the release was not enqueued")
+
+
+def test_a_log_stream_with_a_constant_delay_does_not_count_as_current():
+    """P7: a stream without a delay has the same entries and arrival times if the server's clock is behind."""
+    lag, delay_s = StreamLag(5), 0.5 if IS_CONTROL else 30
+    age_s = [lag.record_entry(now - delay_s, now) for now in range(60)][-1]
+    if age_s is not None and age_s < delay_s:
+        raise ViolationError(f"an entry of age {delay_s} s counted as one of age {age_s} s")

@@ -202,12 +202,20 @@ def test_a_device_that_the_key_cannot_read_leaves_airtime_only_for_a_release(fen
     assert bool(driver.send_uplink()) == is_release
 
 
-@pytest.mark.parametrize(("fence", "is_sent"), [(NO_FENCE, True), (create_paddock(1), False)])
-def test_only_a_removal_takes_the_role_of_a_release_that_it_supersedes(fence, is_sent):
+@pytest.mark.parametrize(
+    ("later_moves", "fence", "is_sent"),
+    [
+        ((), NO_FENCE, True),
+        ((), create_paddock(1), False),
+        ((Assignment(2, create_paddock(1)),), NO_FENCE, False),
+        ((Assignment(2, create_paddock(1), activate_at=2**31),), NO_FENCE, True),
+    ],
+)
+def test_only_a_removal_takes_the_role_of_a_release_that_it_supersedes(later_moves, fence, is_sent):
     driver = Driver()
-    release = Assignment(1, NO_FENCE, urgent=True, is_release=True)
+    superseded = Assignment(1, NO_FENCE, urgent=True, is_release=True), *later_moves
     driver.update_record(
-        driver.collar, assignments=(Assignment(2, fence, urgent=True),), superseded=(release,)
+        driver.collar, assignments=(Assignment(3, fence, urgent=True),), superseded=superseded
     )
     driver.account.charge_other_frames(driver.now, 100, is_assumed=True)
     driver.account.assumptions.measurements["statistics"] = Measurement()

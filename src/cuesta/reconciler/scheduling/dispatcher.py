@@ -210,13 +210,14 @@ class Dispatcher:
 
 
 def _is_release(delivery: Delivery) -> bool:
-    """A removal that supersedes an unconfirmed emergency release takes its role."""
+    """A removal takes the role of an unconfirmed release, unless an immediate fence has followed that."""
     target, record = delivery.assignment, delivery.collar.record
-    return target.is_release or (
-        not target.fence.rings
-        and target in record.assignments
-        and any(each.is_release for each in record.superseded)
-    )
+    if target.is_release or target.fence.rings or target not in record.assignments:
+        return target.is_release
+    earlier = [
+        each for each in record.superseded if each.is_release or (each.fence.rings and not each.activate_at)
+    ]
+    return bool(earlier) and earlier[-1].is_release
 
 
 def _can_wait(delivery: Delivery) -> bool:
