@@ -6,6 +6,7 @@
 - A peer's status names the ranches that it has taken over, so this holds after an unnoticed partition too.
 - After a pause, that applies only to the ranches that a peer has used. The others continue from their
   revision.
+- A reload first writes the ranch's contacts, because the new copy knows only the stored uplinks.
 - If that reload does not finish within `CATCH_UP_TIMEOUT_S`, the stale copy is used. It holds only fences
   that the database confirmed, and a collar ignores a version older than its own.
 """
@@ -14,7 +15,7 @@ import asyncio
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass, field
 from math import inf
@@ -46,6 +47,7 @@ POLL_INTERVAL_S = 1.0
 STANDBY_LOAD_TIME_S = 0.25 * POLL_INTERVAL_S
 # A peer with another view of the live nodes can send the uplinks of a ranch that this node does not own.
 UNOWNED_IDLE_TIMEOUT_S = 5.0
+RELOAD_WRITE_TIMEOUT_S = 0.5 * CATCH_UP_TIMEOUT_S  # A write can hang while reads succeed.
 MAX_TAKEOVER_AGE_S = 3600.0  # A ranch with any reporting collar is used far more often than this.
 
 
@@ -129,6 +131,8 @@ class Ranches:
         # This has each collar's oldest contact that was drained from a reconciler, by DevEUI.
         self.unwritten_contacts: dict[str, Contact] = {}
         self.contact_backlog = ContactBacklog()
+        # `ContactWrites` sets this. It writes the unwritten contacts of the given DevEUIs.
+        self.write_contacts: Callable[[Collection[str]], Coroutine[None, None, None]] | None = None
         self.gateway_table = GatewayTable(settings.delivery, is_shared=True)
         self.gateways: dict[str, RanchGateways] = defaultdict(lambda: RanchGateways(self.gateway_table))
         self._settings = settings
@@ -356,6 +360,7 @@ class Ranches:
         invalidation_count = ranch.invalidation_count
         since_revision = 0 if ranch.needs_complete_load else ranch.revision or 0
         if not since_revision:
+            await self._write_ranch_contacts(ranch)
             ranch.reload_started_at = time.monotonic()
         changes = await load_ranch(self._database, ranch.ranch_id, self._settings.fleet_key, since_revision)
         records = {each.dev_eui: each async for batch in iterate_batches(changes.collars) for each in batch}
@@ -365,6 +370,16 @@ class Ranches:
         # A load that was in progress at an invalidation may have read its rows before the pause or takeover.
         ranch.is_stale = ranch.invalidation_count != invalidation_count
         ranch.needs_complete_load &= ranch.is_stale
+
+    async def _write_ranch_contacts(self, ranch: LoadedRanch) -> None:
+        """After a failure or a timeout, the contacts remain for the periodic write."""
+        if not (ranch.is_active and self.write_contacts):
+            return
+        self.drain_contacts(ranch)
+        dev_euis = [key for key, each in self.unwritten_contacts.items() if each.ranch_id == ranch.ranch_id]
+        if dev_euis:
+            write = self._tasks.start(self.write_contacts(dev_euis))
+            await asyncio.wait([write], timeout=RELOAD_WRITE_TIMEOUT_S)
 
     def _store_changes(
         self, ranch: LoadedRanch, changes: RanchChanges, records: dict[str, CollarRecord]
