@@ -10,10 +10,14 @@ test: a downlink is enqueued only if the collar awaits one. The load is the same
 
 **Wrong guesses.** The new challenge after a takeover was suspected first, and then an enqueue that was still in flight when the replay began.
 
-**Fix.** An active ranch's contacts are written before its complete load reads them. Copying the order from the old reconciler was rejected. It would
-undo a clock correction, and a repeated webhook of an escape that is not yet committed would succeed as a duplicate.
+**First attempt.** The load waited up to 0.5 s for a write of the ranch's contacts. An independent tester showed that this used up the second in which a
+returning owner must reload: with a database delay of 12 ms, it answered from its stale copy and sent no release. That was worse than the bug.
 
-**Cost and limit.** A complete load takes one more write, for which it waits up to 0.5 s. If that write fails or takes longer, the load goes on as before,
-because a release must not wait for it. A copy of one of those uplinks can then still be answered once more.
+**Fix.** The loaded records get the uplink order of each newer contact that is unwritten, or was written during the load. Nothing waits. A contact with
+containment reports is left out, because a repeated webhook of an uncommitted escape must not succeed as a duplicate. Copying every order of the old
+reconciler was rejected, because that would undo a clock correction.
+
+**Cost and limit.** A load keeps the contacts that are written while it runs. A copy of an uplink whose containment report was uncommitted at the load can
+still be answered once more.
 
 **Test.** `tests/storage/test_complete_loads.py`.

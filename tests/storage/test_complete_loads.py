@@ -1,58 +1,68 @@
 """A complete load replaces a ranch's reconciler, which must still know the uplinks that it has accepted."""
 
-import asyncio
 from unittest.mock import Mock
 
 import pytest
 
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.server.membership.ownership import Ownership
-from cuesta.server.ranches import contact_writes
-from cuesta.server.ranches.registry import Ranches
+from cuesta.server.ranches import registry
+from cuesta.server.ranches.contact_writes import ContactWrites
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.webhooks.first_contacts import FirstContacts
-from cuesta.storage.errors import LockTimeoutError
 from tests.storage.test_observations import CollarDriver
 from tests.support.storage import FLEET_KEY
 
 
 @pytest.fixture
-async def owner(database, ranch):
-    """Yield the ranches of a node, and an uplink that it has accepted but not written."""
+async def collar(ranch):
+    driver = CollarDriver(ranch)
+    await driver.start_node()
+    await driver.confirm_fence()
+    await driver.send_reports()
+    return driver
+
+
+@pytest.fixture
+async def node(database, ranch, collar):
     database.add_change_listener = Mock()
     tasks = BackgroundTasks()
     settings = Mock(delivery=DeliverySettings(), fleet_key=FLEET_KEY)
-    clock = Mock(get_time=lambda ranch_id: ranch.now)
-    ranches = Ranches(settings, database, Ownership("node:1"), tasks, Mock(is_pending={}), Mock(), clock)
-    contact_writes.ContactWrites(database, ranches, FirstContacts(database, ranches, tasks), Mock())
+    clock, hints = Mock(get_time=lambda ranch_id: ranch.now), Mock(is_pending={})
+    ranches = registry.Ranches(settings, database, Ownership("node:1"), tasks, hints, Mock(), clock)
     await ranches.poll_store()
-    uplink = CollarDriver(ranch).build_uplink(version=0)
-    ranches.activate(ranch.id).reconciler.handle_event(uplink, ranch.now)
-    yield ranches, uplink
+    yield ranches, ContactWrites(database, ranches, FirstContacts(database, ranches, tasks), Mock())
     await tasks.aclose()
 
 
-async def test_a_copy_of_an_unwritten_uplink_is_a_duplicate_after_a_complete_load(ranch, owner, monkeypatch):
-    monkeypatch.setattr("cuesta.server.ranches.registry.RELOAD_WRITE_TIMEOUT_S", 60)
-    ranches, uplink = owner
+async def repeat_after_complete_load(ranches, ranch, uplink):
+    """Return the commands and the contacts that a copy of `uplink` causes."""
     loaded = ranches.activate(ranch.id)
-    loaded.invalidate()
-    await ranches.start_load(loaded)
     loaded.reconciler.handle_event(uplink, ranch.now)
-    assert loaded.reconciler.drain_contacts() == []
-
-
-@pytest.mark.parametrize("is_hung", [False, True])
-async def test_a_failed_write_prevents_no_complete_load(ranch, owner, monkeypatch, is_hung):
-    async def fail_write(*arguments):
-        if is_hung:
-            await asyncio.Event().wait()
-        raise LockTimeoutError("a row is locked")
-
-    monkeypatch.setattr(contact_writes, "write_contacts", fail_write)
-    ranches, uplink = owner
-    loaded = ranches.activate(ranch.id)
     loaded.invalidate()
     await ranches.start_load(loaded)
-    assert not loaded.is_stale
-    assert list(ranches.unwritten_contacts) == [uplink.dev_eui]
+    return loaded.reconciler.handle_event(uplink, ranch.now), loaded.reconciler.drain_contacts()
+
+
+@pytest.mark.parametrize("is_written_during_load", [False, True])
+async def test_a_copy_of_an_unwritten_uplink_stays_a_duplicate(
+    ranch, collar, node, monkeypatch, is_written_during_load
+):
+    ranches, writes = node
+    load_ranch = registry.load_ranch
+
+    async def load_and_write(*arguments):
+        changes = await load_ranch(*arguments)
+        await writes.write_contacts()
+        return changes
+
+    if is_written_during_load:
+        monkeypatch.setattr(registry, "load_ranch", load_and_write)
+    _, contacts = await repeat_after_complete_load(ranches, ranch, collar.build_uplink())
+    assert contacts == []
+
+
+async def test_a_copy_of_an_uncommitted_escape_still_needs_its_commit(ranch, collar, node):
+    ranches, _ = node
+    commands, _ = await repeat_after_complete_load(ranches, ranch, collar.build_uplink("escaped"))
+    assert [each.is_escaped for each in commands.escape_contact.containment_reports] == [True]

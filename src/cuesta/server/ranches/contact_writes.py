@@ -40,7 +40,6 @@ class ContactWrites:
         self._loop_monitor = loop_monitor
         self._deferred_count = 0.0  # The next call may leave this many routine contacts unwritten.
         self._written_at = self._watermarks_due_at = time.monotonic()
-        ranches.write_contacts = self.write_earlier_contacts
 
     async def retain_contacts(self) -> None:
         """Call as often as `write_due_contacts`, but from another task, because a write can hang."""
@@ -52,7 +51,7 @@ class ContactWrites:
         """Call before writing newer contacts of `dev_euis`, after which the database would ignore these."""
         contacts = self._ranches.unwritten_contacts
         while batch := [contacts[dev_eui] for dev_eui in dev_euis if dev_eui in contacts]:
-            await self._commit_batch(batch[:CONTACT_BATCH_SIZE])
+            await self._commit_batch(batch)
 
     async def write_due_contacts(self) -> None:
         """Write all urgent contacts, and as many routine ones as the load allows.

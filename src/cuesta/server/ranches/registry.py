@@ -6,7 +6,6 @@
 - A peer's status names the ranches that it has taken over, so this holds after an unnoticed partition too.
 - After a pause, that applies only to the ranches that a peer has used. The others continue from their
   revision.
-- A reload first writes the ranch's contacts, because the new copy knows only the stored uplinks.
 - If that reload does not finish within `CATCH_UP_TIMEOUT_S`, the stale copy is used. It holds only fences
   that the database confirmed, and a collar ignores a version older than its own.
 """
@@ -15,7 +14,7 @@ import asyncio
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection, Coroutine
+from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 from dataclasses import dataclass, field
 from math import inf
@@ -47,7 +46,6 @@ POLL_INTERVAL_S = 1.0
 STANDBY_LOAD_TIME_S = 0.25 * POLL_INTERVAL_S
 # A peer with another view of the live nodes can send the uplinks of a ranch that this node does not own.
 UNOWNED_IDLE_TIMEOUT_S = 5.0
-RELOAD_WRITE_TIMEOUT_S = 0.5 * CATCH_UP_TIMEOUT_S  # A write can hang while reads succeed.
 MAX_TAKEOVER_AGE_S = 3600.0  # A ranch with any reporting collar is used far more often than this.
 
 
@@ -74,6 +72,8 @@ class LoadedRanch:
     waiting_webhook_count: int = 0
     load_task: asyncio.Task[None] | None = None
     is_load_requested: bool = False
+    # These contacts, by DevEUI, were written during the present load, which may not have read them.
+    written_contacts: dict[str, Contact] = field(default_factory=dict)
     group_timer_at: float = inf  # This is the expiry of the timer that runs the ranch's group delivery.
 
     @property
@@ -131,8 +131,6 @@ class Ranches:
         # This has each collar's oldest contact that was drained from a reconciler, by DevEUI.
         self.unwritten_contacts: dict[str, Contact] = {}
         self.contact_backlog = ContactBacklog()
-        # `ContactWrites` sets this. It writes the unwritten contacts of the given DevEUIs.
-        self.write_contacts: Callable[[Collection[str]], Coroutine[None, None, None]] | None = None
         self.gateway_table = GatewayTable(settings.delivery, is_shared=True)
         self.gateways: dict[str, RanchGateways] = defaultdict(lambda: RanchGateways(self.gateway_table))
         self._settings = settings
@@ -239,6 +237,8 @@ class Ranches:
     def record_contact_writes(self, contacts: list[Contact]) -> None:
         """Call after `contacts` have left `unwritten_contacts`, in which their successors replace them."""
         for contact in contacts:
+            if (ranch := self._ranches.get(contact.ranch_id)) and ranch.load_task:
+                ranch.written_contacts[contact.dev_eui] = contact
             if successor := self.contact_backlog.take_contact(contact.dev_eui):
                 self.unwritten_contacts[contact.dev_eui] = successor
         for ranch_id in {contact.ranch_id for contact in contacts} & self._ranches.keys():
@@ -353,14 +353,15 @@ class Ranches:
             self._unload_ranch(ranch.ranch_id)
         finally:
             ranch.load_task = None
+            ranch.written_contacts = {}
 
     async def _load_changes(self, ranch: LoadedRanch) -> None:
         if self._pause_check:
             await asyncio.wait([self._pause_check])
+        ranch.written_contacts = {}
         invalidation_count = ranch.invalidation_count
         since_revision = 0 if ranch.needs_complete_load else ranch.revision or 0
         if not since_revision:
-            await self._write_ranch_contacts(ranch)
             ranch.reload_started_at = time.monotonic()
         changes = await load_ranch(self._database, ranch.ranch_id, self._settings.fleet_key, since_revision)
         records = {each.dev_eui: each async for batch in iterate_batches(changes.collars) for each in batch}
@@ -371,16 +372,6 @@ class Ranches:
         ranch.is_stale = ranch.invalidation_count != invalidation_count
         ranch.needs_complete_load &= ranch.is_stale
 
-    async def _write_ranch_contacts(self, ranch: LoadedRanch) -> None:
-        """After a failure or a timeout, the contacts remain for the periodic write."""
-        if not (ranch.is_active and self.write_contacts):
-            return
-        self.drain_contacts(ranch)
-        dev_euis = [key for key, each in self.unwritten_contacts.items() if each.ranch_id == ranch.ranch_id]
-        if dev_euis:
-            write = self._tasks.start(self.write_contacts(dev_euis))
-            await asyncio.wait([write], timeout=RELOAD_WRITE_TIMEOUT_S)
-
     def _store_changes(
         self, ranch: LoadedRanch, changes: RanchChanges, records: dict[str, CollarRecord]
     ) -> None:
@@ -388,6 +379,7 @@ class Ranches:
             self.drain_contacts(ranch)
         if changes.is_complete:
             self.complete_load_count += 1
+            self._apply_newer_orders(ranch, records)
             ranch.reconciler.downlinks.cancel_unwritten()
             ranch.reconciler = self._create_reconciler(ranch.ranch_id)
             ranch.unapplied_records = {}
@@ -400,6 +392,17 @@ class Ranches:
             ranch.unapplied_records.pop(dev_eui, None)
             ranch.reconciler.remove_collar(dev_eui)
         self._handle_change(ranch)
+
+    def _apply_newer_orders(self, ranch: LoadedRanch, records: dict[str, CollarRecord]) -> None:
+        """Give `records` the uplink orders that this node had not written when they were read.
+
+        An order with containment reports is left out, so that their repeated webhook awaits a commit.
+        """
+        for contacts in (ranch.written_contacts, self.unwritten_contacts):
+            for dev_eui in records.keys() & contacts.keys():
+                contact, record = contacts[dev_eui], records[dev_eui]
+                if contact.seen_at > record.last_seen_at and not contact.containment_reports:
+                    records[dev_eui] = structs.replace(record, uplink_order=contact.uplink_order)
 
     async def _apply_all_records(self, ranch: LoadedRanch) -> None:
         async for dev_euis in iterate_batches(list(ranch.unapplied_records) if ranch.is_active else []):
