@@ -38,6 +38,6 @@ def use_checkout(root: Path, variables=()):
         return LoadBalancer("ingress", context, Upstreams(list(node_addresses), ingress_address=""))
 
     local.LocalCluster.__init__ = create_other_cluster
-    local.Ingress = OtherIngress if (root / "src/cuesta/server/ingress").exists() else create_nginx_ingress
+    local.Ingress = OtherIngress if any(root.glob("src/**/ingress/router.py")) else create_nginx_ingress
     template = next((root / "src").rglob("nginx.conf.j2")).read_text()
     templates.loader = jinja2.ChoiceLoader([jinja2.DictLoader({"nginx.conf.j2": template}), templates.loader])

@@ -21,10 +21,10 @@ from cuesta.schema.features import FeatureRequest
 from cuesta.schema.forecasts import ForecastRequest
 from cuesta.schema.herds import PlanMove, PlanRequest
 from cuesta.schema.ranches import RanchRequest
-from cuesta.storage.collars.contacts import write_contacts
-from cuesta.storage.collars.registration import Registration, register_collars
 from cuesta.storage.connection.database import Database
+from cuesta.storage.contacts.contacts import write_contacts
 from cuesta.storage.gateways.links import GatewayContact, write_gateway_contacts
+from cuesta.storage.registration.registration import Registration, register_collars
 from tests.support.shapes import convert_offset, make_polygon, make_star
 from tests.support.storage import CONSENT, RanchDriver, build_contact
 

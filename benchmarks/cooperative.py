@@ -19,7 +19,7 @@ from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.people import StaffTokenRequest
 from cuesta.schema.ranches import RanchRequest
 from cuesta.storage.connection.database import Database
-from cuesta.storage.ranches.event_stream import number_events
+from cuesta.storage.cooperative.event_stream import number_events
 
 COLLARS_PER_RANCH = 430
 EAR_TAG = "ES 0810 000017"

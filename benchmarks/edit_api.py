@@ -24,8 +24,8 @@ from cuesta.geometry.geojson import parse_fence
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.ranches import RanchRequest
-from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.connection.database import Database
+from cuesta.storage.contacts.contacts import write_contacts
 from tests.support.storage import RanchDriver, build_contact
 
 COLLAR_COUNT = 60_000

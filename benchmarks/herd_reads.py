@@ -23,8 +23,8 @@ from cuesta.protocol.report import HandoverState
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.ranches import RanchRequest
-from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.connection.database import Database
+from cuesta.storage.contacts.contacts import write_contacts
 from tests.support.storage import build_contact
 
 LARGE_RANCH_ID = "large"

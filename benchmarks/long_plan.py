@@ -27,8 +27,8 @@ from cuesta.schema.edits import EditRequest
 from cuesta.schema.herds import HerdCreation, HerdMerge, PlanMove, PlanRequest
 from cuesta.schema.proof import ProofSubject
 from cuesta.schema.ranches import RanchRequest
-from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.connection.database import Database
+from cuesta.storage.contacts.contacts import write_contacts
 from tests.support.storage import build_contact
 
 RANCH_ID, HERD_ID = "measured", "cows"

@@ -17,9 +17,9 @@ import psutil
 from pyreqwest.client import ClientBuilder
 
 from cuesta.cluster.local import ClusterConfig, LocalCluster
-from cuesta.storage.collars.changes import load_ranch
-from cuesta.storage.collars.claims import record_claims
 from cuesta.storage.connection.database import Database
+from cuesta.storage.delivery.changes import load_ranch
+from cuesta.storage.delivery.claims import record_claims
 from cuesta.storage.maintenance.upgrade import migrate
 from tests.support.fences import create_paddock
 from tests.support.storage import RanchDriver, build_claim

@@ -12,10 +12,10 @@ from benchmarks.edit_api import generate_polygon, generator, measure_time, print
 from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.geometry.geojson import parse_fence
 from cuesta.protocol.records import ClaimResult
-from cuesta.storage.collars.changes import list_revisions
-from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.connection.database import Database
-from cuesta.storage.edits.rollouts import check_rollouts, list_ranches_to_check
+from cuesta.storage.contacts.contacts import write_contacts
+from cuesta.storage.delivery.changes import list_revisions
+from cuesta.storage.delivery.rollouts import check_rollouts, list_ranches_to_check
 from cuesta.storage.maintenance.upgrade import migrate
 from tests.support.storage import START, RanchDriver, build_claim, build_contact
 

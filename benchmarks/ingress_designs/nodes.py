@@ -9,16 +9,16 @@ import uvicorn
 import uvloop
 
 from cuesta.integrations.tts.webhook import parse_webhook
-from cuesta.server import overload
-from cuesta.server.connections.inbound import InboundConnections
-from cuesta.server.connections.messages import NodeStatus
-from cuesta.server.http.listening import configure_server
-from cuesta.server.runtime.tasks import BackgroundTasks
-from cuesta.server.settings import DEFAULT_BATCH_INTERVAL_MS
-from cuesta.server.webhooks.admission import Admission
-from cuesta.server.webhooks.outcomes import OutcomeCounts
-from cuesta.server.webhooks.priorities import Classifier
-from cuesta.server.webhooks.webhook import Webhook
+from cuesta.node.inbound import InboundConnections
+from cuesta.node.webhooks.admission import Admission
+from cuesta.service import overload
+from cuesta.service.connections.messages import NodeStatus
+from cuesta.service.http.listening import configure_server
+from cuesta.service.runtime.tasks import BackgroundTasks
+from cuesta.service.settings import DEFAULT_BATCH_INTERVAL_MS
+from cuesta.service.webhooks.outcomes import OutcomeCounts
+from cuesta.service.webhooks.priorities import Classifier
+from cuesta.service.webhooks.webhook import Webhook
 
 WORK_S = float(os.environ.get("WORK_S", "0"))
 

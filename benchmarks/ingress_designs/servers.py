@@ -8,9 +8,9 @@ import uvicorn
 import uvloop
 
 from cuesta.integrations.tts.webhook import parse_webhook
-from cuesta.server.http.asgi import send_no_content
-from cuesta.server.http.listening import configure_server
-from cuesta.server.webhooks.priorities import Classifier
+from cuesta.service.http.asgi import send_no_content
+from cuesta.service.http.listening import configure_server
+from cuesta.service.webhooks.priorities import Classifier
 
 NO_CONTENT = b"HTTP/1.1 204 No Content\r\n\r\n"
 classifier = Classifier()

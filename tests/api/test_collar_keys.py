@@ -2,7 +2,7 @@
 
 import pytest
 
-from cuesta.storage.collars.key_changes import describe_shared_keys
+from cuesta.storage.registration.key_changes import describe_shared_keys
 from tests.support.api import HERD_ID, allocate_dev_euis, assert_problem, collect_items, expect_refusal
 
 KEY = "0123456789abcdef" * 2

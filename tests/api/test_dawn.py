@@ -2,8 +2,8 @@ from types import SimpleNamespace
 
 import pytest
 
+from cuesta.api.dawn import find_delay_cause
 from cuesta.client.api import CuestaClient
-from cuesta.server.api.dawn import find_delay_cause
 from tests.support.api import ADMIN_TOKEN
 
 FAST = SimpleNamespace(is_silent=False, backlog_s=20, pending_collar_count=2)

@@ -5,8 +5,8 @@ import time
 
 import pytest
 
+from cuesta.api import attempts
 from cuesta.schema.ranches import RanchRequest
-from cuesta.server.api import attempts
 from tests.support.api import EAST_PADDOCK, HERD_ID, WEST_PADDOCK, allocate_dev_euis, assert_problem
 
 HEADERS = {"Idempotency-Key": "first-write"}

@@ -7,13 +7,13 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from cuesta.server.api import attempts
-from cuesta.server.api.imports import collars
+from cuesta.api import attempts
+from cuesta.api.imports import collars
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, TIMEOUT_S
 from cuesta.storage.connection.preemption import GRACE_PERIOD_S
 from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.maintenance import retention
-from cuesta.storage.plans import editing, reverting
+from cuesta.storage.operations import editing, reverting
 from cuesta.storage.ranches.transactions import write_ranch
 from tests.support.api import EAST_PADDOCK, HERD_ID, allocate_dev_euis, assert_problem
 

@@ -4,7 +4,7 @@ import asyncio
 import json
 import time
 
-from cuesta.server.api.imports import collars, maps
+from cuesta.api.imports import collars, maps
 from tests.support.api import EAST_PADDOCK, allocate_dev_euis
 
 DELAY_S = 4.5  # This is above idle_in_transaction_session_timeout.

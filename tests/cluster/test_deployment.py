@@ -33,7 +33,7 @@ from cuesta.deploy.hosts.rotation import advance_rotation
 from cuesta.deploy.process import Command, run_command
 from cuesta.deploy.programs import find_program
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
-from cuesta.server import overload
+from cuesta.service import overload
 
 HOSTS = ["127.0.1.1", "127.0.1.2", "127.0.1.3"]
 

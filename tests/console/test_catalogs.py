@@ -97,7 +97,7 @@ def test_no_text_bypasses_translation():
 def test_every_problem_and_note_of_the_server_has_a_text():
     import_keys = list_keys("views/import-problems.js", "views/import-notes.js")
     assert list_server_codes("geometry/files") - import_keys == set()
-    codes = list_server_codes("server/api", "storage", "domain", "geometry", "risk")
+    codes = list_server_codes("api", "storage", "domain", "geometry", "risk")
     assert codes - import_keys - list_keys("problems.js") == GENERIC_CODES
 
 

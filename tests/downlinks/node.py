@@ -6,20 +6,20 @@ from contextvars import Context
 from types import SimpleNamespace
 
 from cuesta.integrations.errors import NetworkServerError
+from cuesta.node.delivery.downlinks import QueueWriters
+from cuesta.node.delivery.groups import GroupRunner
+from cuesta.node.delivery.network_server import NetworkServer
+from cuesta.node.gateways.counter_reads import CounterReads
+from cuesta.node.gateways.leases import AirtimeLeases
+from cuesta.node.membership.ownership import Ownership
+from cuesta.node.observability.metrics import Metrics
+from cuesta.node.ranches.registry import Ranches
+from cuesta.node.webhooks.ingestion import Ingestion, await_handling
 from cuesta.protocol.records import ClaimResult
-from cuesta.server.connections.messages import Hints
-from cuesta.server.gateways.counter_reads import CounterReads
-from cuesta.server.gateways.leases import AirtimeLeases
-from cuesta.server.http.asgi import HttpError
-from cuesta.server.membership.ownership import Ownership
-from cuesta.server.network_server import NetworkServer
-from cuesta.server.observability.metrics import Metrics
-from cuesta.server.ranches.groups import GroupRunner
-from cuesta.server.ranches.registry import Ranches
-from cuesta.server.runtime.clock import SystemClock
-from cuesta.server.runtime.tasks import BackgroundTasks
-from cuesta.server.webhooks.downlinks import QueueWriters
-from cuesta.server.webhooks.ingestion import Ingestion, await_handling
+from cuesta.service.connections.messages import Hints
+from cuesta.service.http.asgi import HttpError
+from cuesta.service.runtime.clock import SystemClock
+from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.storage.errors import StoreUnavailableError
 from tests.downlinks.store import current_node
 

@@ -11,7 +11,7 @@ from msgspec import structs
 from cuesta.domain.airtime import grant_lease
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.group_records import RanchGroups
-from cuesta.storage.collars.changes import RanchChanges
+from cuesta.storage.delivery.changes import RanchChanges
 from cuesta.storage.errors import StoreUnavailableError
 
 current_node = ContextVar("current_node")
@@ -30,10 +30,10 @@ class Store:
     @contextmanager
     def replace_storage(self):
         with (
-            patch("cuesta.server.ranches.registry.load_ranch", self.load_ranch),
-            patch("cuesta.server.gateways.leases.exchange_airtime", self.exchange_airtime),
-            patch("cuesta.server.gateways.leases.renew_reserve", self.renew_reserve),
-            patch("cuesta.server.gateways.leases.release_reserve", self.release_reserve),
+            patch("cuesta.node.ranches.registry.load_ranch", self.load_ranch),
+            patch("cuesta.node.gateways.leases.exchange_airtime", self.exchange_airtime),
+            patch("cuesta.node.gateways.leases.renew_reserve", self.renew_reserve),
+            patch("cuesta.node.gateways.leases.release_reserve", self.release_reserve),
         ):
             yield
 

@@ -6,12 +6,12 @@ from contextlib import aclosing
 from types import SimpleNamespace
 
 from cuesta.cluster.tasks import wait_until
+from cuesta.node.delivery.network_server import NetworkServer
+from cuesta.node.gateways.counter_reads import MAX_BATCH_SIZE, CounterReads
+from cuesta.node.observability.metrics import Metrics
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.server.gateways.counter_reads import MAX_BATCH_SIZE, CounterReads
-from cuesta.server.network_server import NetworkServer
-from cuesta.server.observability.metrics import Metrics
-from cuesta.server.runtime.clock import SystemClock
-from cuesta.server.runtime.tasks import BackgroundTasks
+from cuesta.service.runtime.clock import SystemClock
+from cuesta.service.runtime.tasks import BackgroundTasks
 from tests.support.network_servers import API_KEY
 
 

@@ -16,7 +16,7 @@ from concurrent.futures import ProcessPoolExecutor
 from unittest.mock import patch
 
 from cuesta.cluster.local import ClusterConfig, LocalCluster
-from cuesta.server.observability.logs import LogLevel, configure_logging
+from cuesta.service.logs import LogLevel, configure_logging
 from cuesta.storage.connection.database import Database
 from cuesta.storage.maintenance.upgrade import migrate
 from tests.model.generator import StepGenerator

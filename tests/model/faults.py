@@ -6,8 +6,8 @@ from dataclasses import replace
 
 from cuesta.checker.model.comparison import MismatchError, require_equal
 from cuesta.checker.model.state import UnspecifiedError
+from cuesta.storage.backups.backup import restore_backup, write_backup
 from cuesta.storage.connection.database import Database
-from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from cuesta.storage.maintenance.retention import prune_history
 from tests.model.invariants import check_ranch
 

@@ -13,21 +13,21 @@ from urllib.parse import unquote, urlencode
 
 import cachetools
 
+from cuesta.api.app import create_app
+from cuesta.api.context import ApiContext
 from cuesta.geometry.files.collars import items as collar_items
 from cuesta.geometry.files.collars import worker as collar_worker
 from cuesta.geometry.files.maps import items as map_items
 from cuesta.geometry.files.maps import worker as map_worker
 from cuesta.integrations.multicast_client import MulticastClient
 from cuesta.integrations.queue_client import QueueClient
+from cuesta.node.http.app import NodeApp
+from cuesta.node.node import Node
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.server.api.app import create_app
-from cuesta.server.api.context import ApiContext
-from cuesta.server.http.app import NodeApp
-from cuesta.server.node import Node
-from cuesta.server.overload import WORKER_POOL_SIZE
-from cuesta.server.runtime.clock import VerifiedClock
-from cuesta.server.runtime.tasks import BackgroundTasks
-from cuesta.server.settings import NodeSettings
+from cuesta.service.overload import WORKER_POOL_SIZE
+from cuesta.service.runtime.clock import VerifiedClock
+from cuesta.service.runtime.tasks import BackgroundTasks
+from cuesta.service.settings import NodeSettings
 from cuesta.simulator.run.queue_api import serve_queue_api
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import StoreUnavailableError
@@ -202,7 +202,9 @@ def _bypass_subprocess(module, parse_file):
 def _clear_record_caches():
     """Every sequence issues the same ids, which the backend assumes to be unique."""
     for name, module in list(sys.modules.items()):
-        if name.startswith(("cuesta.storage.", "cuesta.server.", "cuesta.risk.")):
+        if name.startswith(
+            ("cuesta.storage.", "cuesta.api.", "cuesta.node.", "cuesta.service.", "cuesta.risk.")
+        ):
             for value in vars(module).values():
                 if isinstance(value, cachetools.Cache):
                     value.clear()

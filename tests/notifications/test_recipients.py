@@ -7,11 +7,11 @@ import pytest
 import pytest_asyncio
 from packaging.requirements import Requirement
 
+from cuesta.node.workers.notifier import Notifier
 from cuesta.notifications.services import list_recipients
 from cuesta.schema.collars import CollarUpdate
 from cuesta.schema.notifications import DestinationRequest, Subscription
-from cuesta.server.runtime.tasks import BackgroundTasks
-from cuesta.server.workers.notifier import Notifier
+from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.storage.notifications import outbox
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 from tests.support.api import (

@@ -9,7 +9,7 @@ from cuesta.domain.status import NO_FIX_TIMEOUT_S
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.report import Containment
 from cuesta.schema.collars import CollarTransfer
-from cuesta.storage.collars import contacts
+from cuesta.storage.contacts import contacts
 from tests.support.api import HERD_ID, allocate_dev_euis
 from tests.support.live_herd import create_live_herd
 

@@ -4,7 +4,7 @@ import pytest
 
 from cuesta.domain.clock_leads import ClockLead
 from cuesta.reconciler.collars.uplink_order import correct_order_times
-from cuesta.storage.ranches.clock_corrections import rewind_ranch
+from cuesta.storage.escapes.clock_corrections import rewind_ranch
 
 
 async def correct_clock(farmer, day, was_clock_ahead):

@@ -11,9 +11,9 @@ from cuesta.protocol.records import ReceiptClaim
 from cuesta.protocol.report import decode_report
 from cuesta.protocol.tags import ReceiptKind, derive_collar_key
 from cuesta.schema.proof import Statement
-from cuesta.storage.collars.claims import record_claims
-from cuesta.storage.plans.holdings import fetch_holdings
+from cuesta.storage.delivery.claims import record_claims
 from cuesta.storage.ranches.transactions import read_ranch
+from cuesta.storage.risks.holdings import fetch_holdings
 from tests.reproductions.support.violations import assert_no_violations, mark_open_bug
 from tests.support.api import FLEET_KEY, HERD_ID
 from tests.support.live_herd import CENTERS, FENCES, create_live_herd

@@ -10,8 +10,8 @@ from cuesta.protocol.report import HandoverState
 from cuesta.protocol.tags import ReceiptKind, compute_receipt_tag
 from cuesta.schema.edits import SavedEdit
 from cuesta.schema.proof import Statement
-from cuesta.storage.collars.changes import load_ranch
-from cuesta.storage.collars.claims import record_claims
+from cuesta.storage.delivery.changes import load_ranch
+from cuesta.storage.delivery.claims import record_claims
 from tests.support.api import FLEET_KEY, HERD_ID
 from tests.support.plans import PADDOCKS, name_fence
 from tests.support.shapes import make_polygon, make_rectangle

@@ -5,11 +5,11 @@ import re
 
 import pytest
 
+from cuesta.api import proof_slots
+from cuesta.api.problems import ProblemError
 from cuesta.proof.page import PHRASES
 from cuesta.protocol.report import Containment
-from cuesta.server.api import proof_slots
-from cuesta.server.api.problems import ProblemError
-from cuesta.storage.edits import intervals
+from cuesta.storage.proofs import intervals
 from tests.plans.test_history import fetch_statement, list_fences
 from tests.support.api import HERD_ID
 from tests.support.shapes import convert_offset

@@ -4,7 +4,7 @@ import pytest
 
 from cuesta.protocol.report import HandoverState
 from cuesta.schema.collars import CollarRegistration, CollarTransfer
-from cuesta.storage.collars.changes import load_ranch
+from cuesta.storage.delivery.changes import load_ranch
 from cuesta.storage.maintenance.retention import prune_history
 from cuesta.storage.notifications.off_plan_collars import announce_off_plan_collars
 from tests.support.api import FLEET_KEY, HERD_ID

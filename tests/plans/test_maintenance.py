@@ -4,9 +4,9 @@ import time
 
 import pytest
 
-from cuesta.storage.collars.changes import load_ranch
-from cuesta.storage.edits.rollouts import list_ranches_to_check
-from cuesta.storage.maintenance.backup import restore_backup, write_backup
+from cuesta.storage.backups.backup import restore_backup, write_backup
+from cuesta.storage.delivery.changes import load_ranch
+from cuesta.storage.delivery.rollouts import list_ranches_to_check
 from cuesta.storage.maintenance.retention import prune_history
 from tests.support.api import HERD_ID, allocate_dev_euis
 from tests.support.plans import DAY_S

@@ -3,8 +3,8 @@
 import pytest
 from shapely.geometry import shape
 
-from cuesta.server.api import edits as edit_routes
-from cuesta.storage.collars.changes import load_ranch
+from cuesta.api import edits as edit_routes
+from cuesta.storage.delivery.changes import load_ranch
 from tests.support.api import FLEET_KEY, HERD_ID, ConstantLiveView, allocate_dev_euis
 from tests.support.plans import PADDOCKS, list_names
 from tests.support.shapes import convert_offset

@@ -3,7 +3,7 @@
 import pytest
 
 from cuesta.protocol.report import Containment
-from cuesta.storage.edits.rollouts import list_ranches_to_check
+from cuesta.storage.delivery.rollouts import list_ranches_to_check
 from tests.support.plans import DAY_S
 
 

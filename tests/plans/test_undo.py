@@ -7,7 +7,7 @@ import pytest
 from cuesta.protocol.report import HandoverState
 from cuesta.risk.warnings import Finding, Risk, build_warnings
 from cuesta.schema.ranches import RanchRequest
-from cuesta.storage.plans.reviews import compute_risk_digests, is_reviewed
+from cuesta.storage.operations.reviews import compute_risk_digests, is_reviewed
 from tests.support.api import HERD_ID, allocate_dev_euis
 from tests.support.plans import Farmer, list_names
 from tests.support.risks import PLAN_PATH, deliver_plan, save_plan

@@ -13,7 +13,7 @@ from cuesta.proof.page import render_page
 from cuesta.proof.signing import derive_public_key
 from cuesta.proof.verification import verify_receipts, verify_signature
 from cuesta.protocol.tags import derive_collar_key
-from cuesta.storage.collars.changes import load_ranch
+from cuesta.storage.delivery.changes import load_ranch
 from cuesta.storage.maintenance.schema import apply_migrations, list_migration_ids
 from cuesta.storage.maintenance.upgrade import migrate
 from tests.support.api import ADMIN_TOKEN, FLEET_KEY, SIGNING_KEY, SampleRanch, open_database

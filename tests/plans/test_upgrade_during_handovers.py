@@ -13,7 +13,7 @@ from cuesta.proof.verification import verify_receipts, verify_signature
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.tags import derive_collar_key
-from cuesta.storage.collars.changes import load_ranch
+from cuesta.storage.delivery.changes import load_ranch
 from cuesta.storage.maintenance.schema import NUMBERED_MIGRATION_IDS, apply_migrations
 from cuesta.storage.maintenance.upgrade import migrate
 from tests.support.api import ADMIN_TOKEN, FLEET_KEY, SIGNING_KEY, SampleRanch, open_database, serve_api

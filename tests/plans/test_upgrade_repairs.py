@@ -5,7 +5,7 @@ from datetime import datetime
 import pytest
 
 from cuesta.protocol.report import Containment
-from cuesta.storage.collars.incidents import record_lost_period
+from cuesta.storage.escapes.incidents import record_lost_period
 from cuesta.storage.maintenance.schema import MIGRATION_DIRECTORY
 
 FORGET_REVERTED_CHANGES = """

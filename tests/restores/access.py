@@ -4,15 +4,15 @@ import contextlib
 import uuid
 from datetime import UTC, datetime
 
+from cuesta.storage.backups.backup import finish_archive_restore, restore_backup, write_backup
 from cuesta.storage.errors import InvalidInputError, NotFoundError
-from cuesta.storage.maintenance.backup import finish_archive_restore, restore_backup, write_backup
-from cuesta.storage.maintenance.restored_airtime import backdate_airtime_loss
-from cuesta.storage.maintenance.restored_destinations import list_suspended_destinations
-from cuesta.storage.maintenance.restored_tokens import list_suspended_tokens
 from cuesta.storage.notifications import destinations
 from cuesta.storage.people.access_changes import revoke_token, set_role
 from cuesta.storage.people.invitations import accept_invitation
 from cuesta.storage.people.tokens import NewToken, list_tokens, save_token
+from cuesta.storage.restore.restored_airtime import backdate_airtime_loss
+from cuesta.storage.restore.restored_destinations import list_suspended_destinations
+from cuesta.storage.restore.restored_tokens import list_suspended_tokens
 from tests.support.storage import FLEET_KEY
 
 NAMES = ("ana", "berta", "eva")

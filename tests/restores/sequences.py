@@ -16,10 +16,10 @@ from typer.testing import CliRunner
 
 from cuesta.checker.model.comparison import MismatchError
 from cuesta.cli.main import build_app
+from cuesta.storage.backups import backup
+from cuesta.storage.backups.backup_files import open_backup_file
 from cuesta.storage.connection.database import Database
-from cuesta.storage.maintenance import backup
-from cuesta.storage.maintenance.backup_files import open_backup_file
-from cuesta.storage.maintenance.restored_counters import read_offset_files, write_offset_file
+from cuesta.storage.restore.restored_counters import read_offset_files, write_offset_file
 from tests.model import steps
 from tests.model.backend import start_backend
 from tests.model.generator import RestoreStepGenerator

@@ -5,17 +5,17 @@ from random import Random
 
 import pytest
 
-from cuesta.storage.maintenance.backup import finish_archive_restore, restore_backup
-from cuesta.storage.maintenance.restored_destinations import (
-    reinstate_destinations,
-    remove_suspended_destinations,
-)
-from cuesta.storage.maintenance.restored_tokens import list_suspended_tokens, reinstate_tokens
+from cuesta.storage.backups.backup import finish_archive_restore, restore_backup
 from cuesta.storage.maintenance.schema import MIGRATION_DIRECTORY
 from cuesta.storage.notifications import destinations
 from cuesta.storage.people.access_changes import revoke_token, set_role
 from cuesta.storage.people.access_log import list_entries
 from cuesta.storage.people.tokens import log_token_changes
+from cuesta.storage.restore.restored_destinations import (
+    reinstate_destinations,
+    remove_suspended_destinations,
+)
+from cuesta.storage.restore.restored_tokens import list_suspended_tokens, reinstate_tokens
 from tests.restores.access import ACCESS_WEIGHTS, Installation
 from tests.storage.test_after_restore import run_guide
 from tests.support.storage import FLEET_KEY

@@ -7,12 +7,12 @@ from typer.testing import CliRunner
 
 from cuesta.cli.main import build_app
 from cuesta.protocol.fence import NO_FENCE
-from cuesta.storage.collars.contacts import write_contacts
-from cuesta.storage.collars.registration import retire_collar
-from cuesta.storage.maintenance.backup import finish_archive_restore, restore_backup, write_backup
+from cuesta.storage.backups.backup import finish_archive_restore, restore_backup, write_backup
+from cuesta.storage.contacts.contacts import write_contacts
 from cuesta.storage.notifications import destinations
+from cuesta.storage.operations.editing import release_ranch
 from cuesta.storage.people.tokens import NewToken, find_tokens, save_token
-from cuesta.storage.plans.editing import release_ranch
+from cuesta.storage.registration.registration import retire_collar
 from tests.support.storage import BULLS, COW_1, COWS, FENCE_A, FLEET_KEY, SPARE, START, build_contact
 
 NAMES = "dismissed", "employed"

@@ -15,15 +15,15 @@ from cuesta.domain.airtime import LEASE_CHARGE_DURATION_S, LEASE_DURATION_S
 from cuesta.lorawan.airtime import DataRate
 from cuesta.lorawan.regions import EU868, Channel
 from cuesta.lorawan.server_records import GatewayHour, GatewayLog, LoggedDownlink
+from cuesta.node.gateways.measurements import MEASUREMENT_INTERVAL_S, measure_airtime
 from cuesta.reconciler.airtime.assumptions import Measurement
 from cuesta.reconciler.airtime.charges import Charges
 from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.airtime.reservation import Reservation
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.server.gateways.measurements import MEASUREMENT_INTERVAL_S, measure_airtime
+from cuesta.storage.backups.backup import finish_archive_restore, restore_backup, write_backup
 from cuesta.storage.gateways.airtime import exchange_airtime, release_reserve, renew_reserve
-from cuesta.storage.maintenance.backup import finish_archive_restore, restore_backup, write_backup
-from cuesta.storage.maintenance.restored_airtime import backdate_airtime_loss
+from cuesta.storage.restore.restored_airtime import backdate_airtime_loss
 from tests.support.storage import FLEET_KEY
 
 FRAME_S = 0.37

@@ -20,23 +20,23 @@ from cuesta.domain.schedules import MAX_VERSION_LEAD, VERSION_BURST
 from cuesta.protocol.fence import MAX_VERSION
 from cuesta.protocol.records import ClaimResult
 from cuesta.protocol.tags import ReceiptKind
-from cuesta.storage.collars.contacts import write_contacts
-from cuesta.storage.collars.registration import (
-    update_collar,
-)
-from cuesta.storage.edits.progress import list_edits
+from cuesta.storage.backups.backup import finish_archive_restore, restore_backup, write_backup
+from cuesta.storage.backups.backup_ages import BASE_BACKUP_INTERVAL_S, fetch_backup_ages
+from cuesta.storage.backups.backup_files import create_backup_file
+from cuesta.storage.contacts.contacts import write_contacts
 from cuesta.storage.errors import (
     BackupError,
     StoreUnavailableError,
     VersionRateError,
 )
-from cuesta.storage.maintenance import restored_counters
-from cuesta.storage.maintenance.backup import finish_archive_restore, restore_backup, write_backup
-from cuesta.storage.maintenance.backup_ages import BASE_BACKUP_INTERVAL_S, fetch_backup_ages
-from cuesta.storage.maintenance.backup_files import create_backup_file
 from cuesta.storage.maintenance.keys import register_keys
 from cuesta.storage.maintenance.upgrade import migrate
 from cuesta.storage.plans.versions import skip_versions
+from cuesta.storage.progress.edit_progress import list_edits
+from cuesta.storage.registration.registration import (
+    update_collar,
+)
+from cuesta.storage.restore import restored_counters
 from tests.support.storage import (
     BULL_1,
     CONSENT,

@@ -1,11 +1,11 @@
 import asyncio
 
-from cuesta.storage.collars.changes import list_revisions
-from cuesta.storage.collars.contacts import write_contacts
-from cuesta.storage.collars.registration import (
+from cuesta.storage.connection.nodes import list_nodes, register_node, remove_node
+from cuesta.storage.contacts.contacts import write_contacts
+from cuesta.storage.delivery.changes import list_revisions
+from cuesta.storage.registration.registration import (
     retire_collar,
 )
-from cuesta.storage.connection.nodes import list_nodes, register_node, remove_node
 from tests.support.storage import (
     BULL_1,
     BULLS,

@@ -7,8 +7,8 @@ from msgspec import structs
 from cuesta.protocol.records import ClaimResult, StorageLoss
 from cuesta.protocol.report import Containment
 from cuesta.protocol.tags import ReceiptKind
-from cuesta.storage.collars.contacts import write_contacts
-from cuesta.storage.collars.repairs import record_storage_loss
+from cuesta.storage.contacts.contacts import write_contacts
+from cuesta.storage.operations.repairs import record_storage_loss
 from tests.support.storage import (
     BULL_1,
     COW_1,

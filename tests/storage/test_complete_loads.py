@@ -4,12 +4,12 @@ from unittest.mock import Mock
 
 import pytest
 
+from cuesta.node.commits.contact_writes import ContactWrites
+from cuesta.node.commits.first_contacts import FirstContacts
+from cuesta.node.membership.ownership import Ownership
+from cuesta.node.ranches import registry
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.server.membership.ownership import Ownership
-from cuesta.server.ranches import registry
-from cuesta.server.ranches.contact_writes import ContactWrites
-from cuesta.server.runtime.tasks import BackgroundTasks
-from cuesta.server.webhooks.first_contacts import FirstContacts
+from cuesta.service.runtime.tasks import BackgroundTasks
 from tests.storage.test_observations import CollarDriver
 from tests.support.storage import FLEET_KEY
 

@@ -4,12 +4,12 @@ import asyncio
 
 import pytest
 
-from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.contacts.contacts import write_contacts
+from cuesta.storage.cooperative.health import check_health
 from cuesta.storage.gateways.links import GatewayContact, write_gateway_contacts
-from cuesta.storage.plans.editing import release_ranch
-from cuesta.storage.plans.reverting import undo_release
+from cuesta.storage.operations.editing import release_ranch
+from cuesta.storage.operations.reverting import undo_release
 from cuesta.storage.ranches.event_log import list_events
-from cuesta.storage.ranches.health import check_health
 from tests.support.storage import BULL_1, COW_1, FENCE_A, HOUR, START, build_contact
 
 

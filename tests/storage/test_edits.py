@@ -7,18 +7,18 @@ from cuesta.domain.state import EditDraft
 from cuesta.protocol.fence import NO_FENCE
 from cuesta.protocol.tags import ReceiptKind
 from cuesta.reconciler.collars.uplink_order import UplinkOrder, encode_order
-from cuesta.storage.collars.changes import list_revisions
-from cuesta.storage.collars.contacts import write_contacts
-from cuesta.storage.edits.progress import fetch_edit_status, list_collar_progress, list_edits
+from cuesta.storage.contacts.contacts import write_contacts
+from cuesta.storage.delivery.changes import list_revisions
 from cuesta.storage.errors import (
     ConflictError,
     IdempotencyKeyReusedError,
     InvalidInputError,
     NotFoundError,
 )
-from cuesta.storage.plans.editing import Target, save_edit
-from cuesta.storage.plans.reverting import undo_edit
-from cuesta.storage.plans.submissions import Submission, find_outcome
+from cuesta.storage.operations.editing import Target, save_edit
+from cuesta.storage.operations.reverting import undo_edit
+from cuesta.storage.operations.submissions import Submission, find_outcome
+from cuesta.storage.progress.edit_progress import fetch_edit_status, list_collar_progress, list_edits
 from tests.support.storage import (
     BULL_1,
     BULL_2,

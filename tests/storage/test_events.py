@@ -4,7 +4,7 @@ from msgspec import structs
 
 from cuesta.protocol.records import Condition
 from cuesta.protocol.report import Containment
-from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.contacts.contacts import write_contacts
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 from tests.support.storage import (
     COW_1,
@@ -100,7 +100,7 @@ async def test_reader_never_sees_a_gap_in_the_sequence(database, ranch):
 
 
 async def test_check_ends_while_collars_have_confirmed_moves_just_before_their_time(ranch, monkeypatch):
-    monkeypatch.setattr("cuesta.storage.edits.rollouts.BATCH_COLLAR_COUNT", 1)
+    monkeypatch.setattr("cuesta.storage.delivery.rollouts.BATCH_COLLAR_COUNT", 1)
     for dev_eui in (COW_1, COW_2):
         await ranch.save([dev_eui], FENCE_A)
         await ranch.save([dev_eui], FENCE_B, activate_at=START + 10)

@@ -9,7 +9,7 @@ from cuesta.storage.errors import (
     StoreUnavailableError,
 )
 from cuesta.storage.maintenance.upgrade import migrate
-from cuesta.storage.plans.submissions import Submission
+from cuesta.storage.operations.submissions import Submission
 from tests.support.cluster import connect_database
 from tests.support.storage import (
     COW_1,

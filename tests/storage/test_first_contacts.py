@@ -1,13 +1,13 @@
 import asyncio
 from unittest.mock import Mock
 
+from cuesta.node.commits import first_contacts
+from cuesta.node.commits.contact_writes import ContactWrites
+from cuesta.node.commits.first_contacts import FirstContacts
+from cuesta.node.membership.ownership import Ownership
+from cuesta.node.ranches.registry import Ranches
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.server.membership.ownership import Ownership
-from cuesta.server.ranches.contact_writes import ContactWrites
-from cuesta.server.ranches.registry import Ranches
-from cuesta.server.runtime.tasks import BackgroundTasks
-from cuesta.server.webhooks import first_contacts
-from cuesta.server.webhooks.first_contacts import FirstContacts
+from cuesta.service.runtime.tasks import BackgroundTasks
 from tests.support.storage import COW_1, FENCE_A, FLEET_KEY, START, build_contact
 
 

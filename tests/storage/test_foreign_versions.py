@@ -6,13 +6,13 @@ from cuesta.protocol.capabilities import GROUP_CAPABILITIES
 from cuesta.protocol.fence import MAX_VERSION
 from cuesta.protocol.records import ReceiptClaim
 from cuesta.protocol.tags import ReceiptKind
-from cuesta.storage.collars.contacts import write_contacts
-from cuesta.storage.collars.foreign_versions import (
+from cuesta.storage.backups.backup import restore_backup, write_backup
+from cuesta.storage.contacts.contacts import write_contacts
+from cuesta.storage.operations.foreign_versions import (
     list_overtaken_ranches,
     record_refused_receipts,
     skip_foreign_versions,
 )
-from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from tests.support.storage import COW_1, COW_2, FENCE_A, FENCE_B, FLEET_KEY, HOUR, START, build_contact
 
 

@@ -3,9 +3,9 @@
 from msgspec import structs
 
 from cuesta.protocol.group_records import GroupRecord, Regrouping
-from cuesta.storage.collars.changes import load_ranch
-from cuesta.storage.groups import delete_retired_group, save_regrouping
-from cuesta.storage.maintenance.backup import restore_backup, write_backup
+from cuesta.storage.backups.backup import restore_backup, write_backup
+from cuesta.storage.delivery.changes import load_ranch
+from cuesta.storage.delivery.multicast_groups import delete_retired_group, save_regrouping
 from tests.protocol.test_groups import GROUP
 from tests.support.storage import COW_1, COW_2, FLEET_KEY, START
 

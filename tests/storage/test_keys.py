@@ -9,7 +9,7 @@ from cuesta.cli.common.errors import CommandError
 from cuesta.cli.operations.after_restore import restore_tokens
 from cuesta.cli.operations.backup import restore_database
 from cuesta.deploy.encryption import derive_recovery_key
-from cuesta.storage.maintenance.backup import restore_backup, write_backup
+from cuesta.storage.backups.backup import restore_backup, write_backup
 from cuesta.storage.maintenance.keys import FleetKeyError, list_public_keys, register_keys
 from cuesta.storage.maintenance.upgrade import migrate
 from cuesta.storage.people.access_changes import revoke_token

@@ -6,7 +6,7 @@ In each test a node has the same inputs whether the gateway is idle or full (jou
 import pytest
 
 from cuesta.lorawan.server_records import GatewayHour
-from cuesta.storage.maintenance.backup import finish_archive_restore
+from cuesta.storage.backups.backup import finish_archive_restore
 from tests.reproductions.support.violations import IS_CONTROL, ViolationError, mark_open_bug
 from tests.storage.test_airtime import (
     PADDED_FRAGMENT_BYTES,

@@ -6,11 +6,11 @@ import zipfile
 
 import pytest
 
+from cuesta.storage.backups.backup import restore_backup, write_backup
+from cuesta.storage.backups.backup_files import open_backup_file
 from cuesta.storage.connection import primary
 from cuesta.storage.errors import BackupError
 from cuesta.storage.maintenance import schema
-from cuesta.storage.maintenance.backup import restore_backup, write_backup
-from cuesta.storage.maintenance.backup_files import open_backup_file
 from cuesta.storage.maintenance.upgrade import is_schema_current, migrate
 from tests.support.storage import FLEET_KEY
 

@@ -4,15 +4,15 @@ import pytest
 
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.operations import after_restore
-from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.backups.backup import finish_archive_restore, restore_backup, write_backup
+from cuesta.storage.contacts.contacts import write_contacts
 from cuesta.storage.errors import NotFoundError
 from cuesta.storage.gateways.links import GatewayContact, announce_silence, write_gateway_contacts
-from cuesta.storage.maintenance.backup import finish_archive_restore, restore_backup, write_backup
 from cuesta.storage.maintenance.retention import prune_history
 from cuesta.storage.notifications import destinations, outbox
 from cuesta.storage.notifications.conditions import announce_conditions
 from cuesta.storage.notifications.moves_at_risk import announce_moves_at_risk
-from cuesta.storage.plans.herds import rename_herd
+from cuesta.storage.operations.herds import rename_herd
 from cuesta.storage.ranches.event_log import NewEvent, append_events, list_events
 from tests.support.storage import COW_1, COW_2, FENCE_A, FLEET_KEY, HOUR, START, build_contact
 

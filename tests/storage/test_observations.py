@@ -27,16 +27,16 @@ from cuesta.protocol.report import (
 )
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.storage.collars.contacts import write_contacts
-from cuesta.storage.collars.escapes import filter_escaped_collars, poll_escaped_collars
-from cuesta.storage.collars.incidents import fetch_incidents
-from cuesta.storage.collars.periods import update_periods
-from cuesta.storage.collars.registration import retire_collar
-from cuesta.storage.maintenance.backup import restore_backup, write_backup
+from cuesta.storage.backups.backup import restore_backup, write_backup
+from cuesta.storage.contacts.contacts import write_contacts
+from cuesta.storage.escapes.escapes import filter_escaped_collars, poll_escaped_collars
+from cuesta.storage.escapes.incidents import fetch_incidents
 from cuesta.storage.maintenance.retention import prune_history
 from cuesta.storage.maintenance.schema import NUMBERED_MIGRATION_IDS, apply_migrations
 from cuesta.storage.maintenance.upgrade import migrate
+from cuesta.storage.operations.periods import update_periods
 from cuesta.storage.ranches.transactions import write_ranch
+from cuesta.storage.registration.registration import retire_collar
 from tests.support.fences import CENTER, create_paddock
 from tests.support.storage import COW_1, FLEET_KEY, RanchDriver
 

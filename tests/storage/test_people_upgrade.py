@@ -1,11 +1,11 @@
 """The tokens, destinations and events of release 0.2.0 after the migration."""
 
+from cuesta.storage.cooperative.event_stream import EventFilter, list_events
 from cuesta.storage.maintenance.schema import NUMBERED_MIGRATION_IDS, apply_migrations
 from cuesta.storage.maintenance.upgrade import migrate
 from cuesta.storage.notifications import outbox
 from cuesta.storage.notifications.destinations import list_destinations
 from cuesta.storage.people.tokens import find_tokens
-from cuesta.storage.ranches.event_stream import EventFilter, list_events
 from tests.support.api import open_database
 
 RELEASED_ROWS = """

@@ -5,12 +5,12 @@ import pytest
 
 from cuesta.protocol.fence import NO_FENCE
 from cuesta.protocol.tags import ReceiptKind
+from cuesta.storage.cooperative.summaries import get_ranch_summary
 from cuesta.storage.errors import (
     QueueFullError,
 )
-from cuesta.storage.plans.reverting import cancel_edit
+from cuesta.storage.operations.reverting import cancel_edit
 from cuesta.storage.ranches.ranch_records import put_ranch
-from cuesta.storage.ranches.summaries import get_ranch_summary
 from tests.support.storage import (
     COW_1,
     COW_2,

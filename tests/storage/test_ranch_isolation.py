@@ -6,13 +6,13 @@ from unittest.mock import MagicMock
 
 import pytest
 
+from cuesta.node.commits.contact_writes import ContactWrites
+from cuesta.node.commits.first_contacts import FirstContacts
+from cuesta.node.commits.receipts import Receipts
 from cuesta.protocol.records import StorageLoss
 from cuesta.protocol.report import Containment
-from cuesta.server.ranches.contact_writes import ContactWrites
-from cuesta.server.runtime.tasks import BackgroundTasks
-from cuesta.server.webhooks.first_contacts import FirstContacts
-from cuesta.server.webhooks.receipts import Receipts
-from cuesta.storage.collars.contacts import write_contacts
+from cuesta.service.runtime.tasks import BackgroundTasks
+from cuesta.storage.contacts.contacts import write_contacts
 from cuesta.storage.ranches.transactions import lock_ranch
 from tests.support.storage import COW_1, FENCE_A, FLEET_KEY, SPARE, START, RanchDriver, build_contact
 

@@ -6,9 +6,9 @@ from math import inf
 import pytest
 
 from cuesta.protocol.report import Containment
-from cuesta.storage.collars.contacts import write_contacts
-from cuesta.storage.collars.incidents import fetch_incidents
-from cuesta.storage.collars.recording_gaps import Watermark, advance_watermarks, record_overtaken_contacts
+from cuesta.storage.contacts.contacts import write_contacts
+from cuesta.storage.escapes.incidents import fetch_incidents
+from cuesta.storage.escapes.recording_gaps import Watermark, advance_watermarks, record_overtaken_contacts
 from tests.support.storage import COW_1, build_contact
 
 OVERDUE_AGE_S, CURRENT_AGE_S = 60, -3600

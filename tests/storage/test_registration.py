@@ -4,27 +4,27 @@ import pytest
 
 from cuesta.protocol.fence import NO_FENCE
 from cuesta.storage.collars.collar_states import find_ranch_ids
-from cuesta.storage.collars.contacts import write_contacts
-from cuesta.storage.collars.registration import (
+from cuesta.storage.connection.batches import BATCH_SIZE
+from cuesta.storage.contacts.contacts import write_contacts
+from cuesta.storage.cooperative.summaries import list_ranch_summaries
+from cuesta.storage.errors import (
+    ConflictError,
+    InvalidInputError,
+)
+from cuesta.storage.operations.reverting import undo_edit
+from cuesta.storage.operations.submissions import Submission
+from cuesta.storage.progress.edit_progress import list_collar_progress
+from cuesta.storage.progress.herd_states import list_herd_ids
+from cuesta.storage.ranches.ranch_records import get_ranch, put_ranch
+from cuesta.storage.ranches.transactions import lock_ranch
+from cuesta.storage.registration.registration import (
     Registration,
     register_collars,
     replace_collar,
     retire_collar,
     update_collar,
 )
-from cuesta.storage.collars.transfers import transfer_collar
-from cuesta.storage.connection.batches import BATCH_SIZE
-from cuesta.storage.edits.progress import list_collar_progress
-from cuesta.storage.errors import (
-    ConflictError,
-    InvalidInputError,
-)
-from cuesta.storage.plans.herd_states import list_herd_ids
-from cuesta.storage.plans.reverting import undo_edit
-from cuesta.storage.plans.submissions import Submission
-from cuesta.storage.ranches.ranch_records import get_ranch, put_ranch
-from cuesta.storage.ranches.summaries import list_ranch_summaries
-from cuesta.storage.ranches.transactions import lock_ranch
+from cuesta.storage.registration.transfers import transfer_collar
 from tests.support.storage import (
     BULL_1,
     BULLS,

@@ -5,8 +5,8 @@ from msgspec import structs
 
 from cuesta.protocol.report import NO_RECEIPT, Receipt, Report, TelemetrySection, decode_report, encode_report
 from cuesta.protocol.tags import ReceiptKind
-from cuesta.storage.collars.contacts import write_contacts
-from cuesta.storage.collars.escapes import record_lost_returns
+from cuesta.storage.contacts.contacts import write_contacts
+from cuesta.storage.escapes.escapes import record_lost_returns
 from tests.storage.test_observations import CollarDriver
 from tests.support.fences import CENTER, create_paddock
 from tests.support.storage import COW_1

@@ -5,10 +5,10 @@ from msgspec import structs
 
 from cuesta.protocol.fence import Fence
 from cuesta.protocol.report import Report, decode_report, encode_report
-from cuesta.storage.collars.registration import retire_collar, update_collar
-from cuesta.storage.collars.transfers import transfer_collar
-from cuesta.storage.plans.submissions import Submission
+from cuesta.storage.operations.submissions import Submission
 from cuesta.storage.ranches.transactions import lock_ranch
+from cuesta.storage.registration.registration import retire_collar, update_collar
+from cuesta.storage.registration.transfers import transfer_collar
 from tests.storage.test_observations import OUTSIDE, CollarDriver
 from tests.storage.test_registration import CONSENT
 from tests.storage.test_retired_reports import list_escapes, start_collar, start_collar_in_backlog

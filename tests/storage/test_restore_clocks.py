@@ -4,8 +4,8 @@ import time
 
 import pytest
 
-from cuesta.storage.collars.contacts import write_contacts
-from cuesta.storage.maintenance.backup import finish_archive_restore
+from cuesta.storage.backups.backup import finish_archive_restore
+from cuesta.storage.contacts.contacts import write_contacts
 from cuesta.storage.plans.change_records import list_changes
 from tests.support.storage import COW_1, FENCE_A, FENCE_B, FENCE_C, HOUR, build_contact
 

@@ -4,9 +4,9 @@ import pytest
 
 from cuesta.domain.collar_keys import KeyConsent
 from cuesta.protocol.tags import derive_collar_key
+from cuesta.storage.backups.backup import restore_backup, write_backup
 from cuesta.storage.collars.keys import list_collar_keys
-from cuesta.storage.collars.registration import update_collar
-from cuesta.storage.maintenance.backup import restore_backup, write_backup
+from cuesta.storage.registration.registration import update_collar
 from tests.support.storage import CONSENT, COW_1, FENCE_A, FLEET_KEY
 
 KEYS = [derive_collar_key(FLEET_KEY, COW_1), bytes(range(1, 17)), bytes(range(2, 18))]

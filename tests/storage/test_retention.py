@@ -1,15 +1,15 @@
 import pytest
 
-from cuesta.storage.collars.registration import (
-    retire_collar,
-)
-from cuesta.storage.edits.progress import list_edits
 from cuesta.storage.errors import (
     ConflictError,
 )
 from cuesta.storage.maintenance.retention import PruneResult, prune_history
-from cuesta.storage.plans.reverting import undo_edit
-from cuesta.storage.plans.submissions import Submission
+from cuesta.storage.operations.reverting import undo_edit
+from cuesta.storage.operations.submissions import Submission
+from cuesta.storage.progress.edit_progress import list_edits
+from cuesta.storage.registration.registration import (
+    retire_collar,
+)
 from tests.support.storage import (
     COW_1,
     COW_2,

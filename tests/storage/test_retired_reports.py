@@ -2,9 +2,9 @@
 
 import pytest
 
-from cuesta.server.runtime.tasks import BackgroundTasks
-from cuesta.server.webhooks.late_reports import LateReports
-from cuesta.storage.collars.registration import retire_collar
+from cuesta.node.commits.late_reports import LateReports
+from cuesta.service.runtime.tasks import BackgroundTasks
+from cuesta.storage.registration.registration import retire_collar
 from tests.storage.test_observations import CollarDriver
 from tests.support.fences import CENTER, create_paddock
 from tests.support.storage import COW_1, FLEET_KEY

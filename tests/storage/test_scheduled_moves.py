@@ -2,9 +2,9 @@ import pytest
 
 from cuesta.domain.editing import ScheduledMoveError
 from cuesta.protocol.tags import ReceiptKind
-from cuesta.storage.edits.progress import fetch_edit_status, list_collar_progress
-from cuesta.storage.plans.herd_states import fetch_herds
-from cuesta.storage.plans.reverting import cancel_edit, undo_edit
+from cuesta.storage.operations.reverting import cancel_edit, undo_edit
+from cuesta.storage.progress.edit_progress import fetch_edit_status, list_collar_progress
+from cuesta.storage.progress.herd_states import fetch_herds
 from tests.support.storage import (
     COW_1,
     COW_2,

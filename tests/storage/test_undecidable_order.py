@@ -7,7 +7,7 @@ from itertools import groupby
 
 import pytest
 
-from cuesta.storage.collars.escapes import record_lost_returns
+from cuesta.storage.escapes.escapes import record_lost_returns
 from tests.storage.test_report_order import collar, start_restored_node  # noqa: F401
 
 # Each case has the webhooks that the database has seen, and two orders in which the collar can have sent its

@@ -12,9 +12,9 @@ from cuesta.cli.operations.backup import forget_node, prune_database, restore_da
 from cuesta.cli.operations.cluster import migrate_database
 from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.cluster.tasks import wait_until
-from cuesta.server.runtime.migration import RETRY_INTERVAL_S, has_node_exited
+from cuesta.node.runtime.migration import RETRY_INTERVAL_S, has_node_exited
+from cuesta.storage.backups.backup import write_backup
 from cuesta.storage.connection.nodes import register_node
-from cuesta.storage.maintenance.backup import write_backup
 from cuesta.storage.maintenance.schema import apply_migrations, list_migration_ids
 from cuesta.storage.maintenance.upgrade import OutdatedNodesError, is_schema_current, migrate
 from tests.support.cluster import send_request

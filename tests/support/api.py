@@ -14,6 +14,8 @@ import uvicorn
 from anyio.from_thread import start_blocking_portal
 from pyreqwest.client import Client, ClientBuilder
 
+from cuesta.api.app import create_app
+from cuesta.api.live_view import NodeView, RanchView
 from cuesta.client.api import CuestaClient
 from cuesta.client.ranch import RanchClient
 from cuesta.client.transport import ApiError, RetryPolicy
@@ -29,13 +31,11 @@ from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.people import StaffRole
 from cuesta.schema.ranches import RanchRequest
-from cuesta.server.api.app import create_app
-from cuesta.server.ranches.live_view import NodeView, RanchView
-from cuesta.server.settings import NodeSettings
-from cuesta.storage.collars.claims import record_claims
-from cuesta.storage.collars.contacts import write_contacts
+from cuesta.service.settings import NodeSettings
 from cuesta.storage.connection.database import Database
-from cuesta.storage.edits.rollouts import check_rollouts
+from cuesta.storage.contacts.contacts import write_contacts
+from cuesta.storage.delivery.claims import record_claims
+from cuesta.storage.delivery.rollouts import check_rollouts
 from cuesta.storage.maintenance.upgrade import migrate
 from tests.support.shapes import convert_offset, make_polygon, make_rectangle
 from tests.support.storage import build_contact

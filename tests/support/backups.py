@@ -4,7 +4,7 @@ import shutil
 import tempfile
 from pathlib import Path
 
-from cuesta.storage.maintenance.backup import restore_backup
+from cuesta.storage.backups.backup import restore_backup
 from tests.support.api import FLEET_KEY
 
 

@@ -8,10 +8,10 @@ from zoneinfo import ZoneInfo
 
 from anyio.from_thread import start_blocking_portal
 
+from cuesta.api.stalled_writes import PAUSE_REASON
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import snap_point
-from cuesta.server.workers.stalled_writes import PAUSE_REASON
 from tests.support.node_harness import start_harness
 from tests.support.shapes import convert_offset, make_polygon, make_rectangle
 from tests.support.uplinks import encode_uplink_copies

@@ -8,9 +8,9 @@ from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import snap_point
 from cuesta.protocol.records import ClaimResult
 from cuesta.protocol.tags import derive_collar_key
-from cuesta.storage.collars.changes import load_ranch
-from cuesta.storage.collars.claims import record_claims
-from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.contacts.contacts import write_contacts
+from cuesta.storage.delivery.changes import load_ranch
+from cuesta.storage.delivery.claims import record_claims
 from tests.reconciler.harness import Ranch
 from tests.support.api import FLEET_KEY, create_sample_ranch
 from tests.support.plans import Farmer

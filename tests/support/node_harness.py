@@ -15,7 +15,7 @@ from cuesta.protocol.collar import Collar
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.ranches import RanchRequest
-from cuesta.server.membership.placement import rank_nodes
+from cuesta.service.membership.placement import rank_nodes
 from cuesta.simulator.run.queue_api import serve_queue_api
 from cuesta.simulator.world.messages import QueueResponse
 from tests.support.cluster import connect_database

@@ -10,8 +10,8 @@ from cuesta.protocol.fence import NO_FENCE, Assignment
 from cuesta.protocol.records import ReceiptClaim
 from cuesta.protocol.report import Containment
 from cuesta.protocol.tags import ReceiptKind, compute_receipt_tag
-from cuesta.storage.collars.changes import load_ranch
-from cuesta.storage.collars.claims import record_claims
+from cuesta.storage.delivery.changes import load_ranch
+from cuesta.storage.delivery.claims import record_claims
 from tests.support.api import FLEET_KEY, HERD_ID
 from tests.support.shapes import make_polygon, make_rectangle
 

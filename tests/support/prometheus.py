@@ -11,7 +11,7 @@ from pyreqwest.exceptions import ConnectError
 
 from cuesta.cluster.tasks import wait_until
 
-RULES_PATH = files("cuesta.server") / "alerts.yml"
+RULES_PATH = files("cuesta.node") / "alerts.yml"
 
 
 class Prometheus:

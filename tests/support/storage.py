@@ -4,24 +4,24 @@ import asyncio
 
 from msgspec import structs
 
+from cuesta.api.collar_views import convert_collar
 from cuesta.domain.regrouping import Regrouping
 from cuesta.domain.state import EditDraft
 from cuesta.protocol.fence import NO_FENCE, Fence
 from cuesta.protocol.records import Contact, ContainmentReport, ReceiptClaim
 from cuesta.protocol.report import Containment
 from cuesta.protocol.tags import ReceiptKind, compute_receipt_tag
-from cuesta.server.api.collar_views import convert_collar
-from cuesta.storage.collars.changes import load_ranch
-from cuesta.storage.collars.claims import record_claims
 from cuesta.storage.collars.collar_states import fetch_collar, list_collars
-from cuesta.storage.collars.registration import Registration, register_collars
-from cuesta.storage.edits.progress import fetch_edit_status
-from cuesta.storage.edits.rollouts import check_rollouts, list_ranches_to_check
+from cuesta.storage.delivery.changes import load_ranch
+from cuesta.storage.delivery.claims import record_claims
+from cuesta.storage.delivery.rollouts import check_rollouts, list_ranches_to_check
 from cuesta.storage.errors import StoreUnavailableError
-from cuesta.storage.plans.editing import Target, save_edit
-from cuesta.storage.plans.submissions import Submission, begin_submission, find_outcome
+from cuesta.storage.operations.editing import Target, save_edit
+from cuesta.storage.operations.submissions import Submission, begin_submission, find_outcome
+from cuesta.storage.progress.edit_progress import fetch_edit_status
 from cuesta.storage.ranches.ranch_records import put_ranch
 from cuesta.storage.ranches.transactions import read_ranch
+from cuesta.storage.registration.registration import Registration, register_collars
 
 FLEET_KEY = bytes(range(32))
 START = 1_600_000_000  # This is the initial ranch time.

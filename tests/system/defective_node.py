@@ -11,9 +11,12 @@ from cuesta.protocol.fence import Fence
 from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.schema.edits import EditRequest
-from cuesta.storage.collars import animals, claims, escapes
-from cuesta.storage.plans import editing, risks, saving
+from cuesta.storage.collars import animals
+from cuesta.storage.delivery import claims
+from cuesta.storage.escapes import escapes
+from cuesta.storage.operations import editing, saving
 from cuesta.storage.ranches.transactions import roll_back_if
+from cuesta.storage.risks import assessments as risks
 
 
 def acknowledge_edit_without_commit():

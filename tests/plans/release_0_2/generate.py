@@ -18,10 +18,10 @@ from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import snap_point
 from cuesta.protocol.tags import derive_collar_key
-from cuesta.storage.collars.changes import load_ranch
-from cuesta.storage.collars.claims import record_claims
-from cuesta.storage.collars.contacts import write_contacts
-from cuesta.storage.maintenance.backup import write_backup
+from cuesta.storage.backups.backup import write_backup
+from cuesta.storage.contacts.contacts import write_contacts
+from cuesta.storage.delivery.changes import load_ranch
+from cuesta.storage.delivery.claims import record_claims
 from cuesta.storage.maintenance.upgrade import migrate
 from tests.reconciler.harness import Ranch
 from tests.support.api import ADMIN_TOKEN, FLEET_KEY, SampleRanch, open_database, serve_api

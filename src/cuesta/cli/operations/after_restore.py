@@ -12,17 +12,17 @@ from cuesta.cli.common.session import parse_time
 from cuesta.cli.operations.direct_connection import DatabaseUrlOption, run_operation
 from cuesta.domain.airtime import LEASE_CHARGE_DURATION_S
 from cuesta.storage.connection.database import Database
-from cuesta.storage.maintenance.lost_collars import list_lost_collars
-from cuesta.storage.maintenance.restored_airtime import backdate_airtime_loss, fetch_airtime_lost_at
-from cuesta.storage.maintenance.restored_destinations import (
+from cuesta.storage.restore.lost_collars import list_lost_collars
+from cuesta.storage.restore.restored_airtime import backdate_airtime_loss, fetch_airtime_lost_at
+from cuesta.storage.restore.restored_destinations import (
     SuspendedDestination,
     list_stopped_destinations,
     list_suspended_destinations,
     reinstate_destinations,
     remove_suspended_destinations,
 )
-from cuesta.storage.maintenance.restored_herds import is_restore_recent, list_unsettled_herds
-from cuesta.storage.maintenance.restored_tokens import (
+from cuesta.storage.restore.restored_herds import is_restore_recent, list_unsettled_herds
+from cuesta.storage.restore.restored_tokens import (
     SuspendedToken,
     list_suspended_tokens,
     reinstate_tokens,

@@ -13,10 +13,10 @@ import typer
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.operations.direct_connection import DatabaseUrlOption, run_operation
 from cuesta.plurals import format_count
-from cuesta.server.settings import parse_key
+from cuesta.service.settings import parse_key
+from cuesta.storage.backups.backup import Manifest, restore_backup, write_backup
 from cuesta.storage.connection.database import Database
 from cuesta.storage.connection.nodes import remove_node
-from cuesta.storage.maintenance.backup import Manifest, restore_backup, write_backup
 from cuesta.storage.maintenance.retention import PruneResult, prune_history
 from cuesta.storage.maintenance.upgrade import list_outdated_nodes, migrate
 from cuesta.storage.plans.versions import VERSION_INTERVAL_S

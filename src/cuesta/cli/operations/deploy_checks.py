@@ -21,12 +21,12 @@ from cuesta.deploy.hosts.units import INGRESS_ADDRESS
 from cuesta.deploy.probes import PROBE_TIMEOUT_S, create_client, fetch_json
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 from cuesta.proof.signing import derive_public_key
-from cuesta.storage.collars.key_changes import describe_shared_keys
+from cuesta.storage.backups.backup_ages import BASE_BACKUP_INTERVAL_S, BackupAges, fetch_backup_ages
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
 from cuesta.storage.errors import SchemaError, StoreUnavailableError
-from cuesta.storage.maintenance.backup_ages import BASE_BACKUP_INTERVAL_S, BackupAges, fetch_backup_ages
 from cuesta.storage.maintenance.keys import verify_fleet_key
 from cuesta.storage.maintenance.upgrade import OutdatedNodesError, is_schema_current, list_outdated_nodes
+from cuesta.storage.registration.key_changes import describe_shared_keys
 
 MAX_BACKUP_AGES = BackupAges(base_backup_s=BASE_BACKUP_INTERVAL_S + 7200, archived_wal_s=60)
 

@@ -27,17 +27,17 @@ from cuesta.deploy.recovery.database_start import DatabaseStartConfig, prepare_d
 from cuesta.deploy.recovery.etcd_start import EtcdStartConfig, prepare_etcd_start
 from cuesta.deploy.recovery.maintenance import run_recovery_tasks
 from cuesta.deploy.recovery.standby_repair import CHECK_INTERVAL_S
-from cuesta.storage.connection.database import Database
-from cuesta.storage.errors import BackupError, SchemaError, StoreUnavailableError
-from cuesta.storage.maintenance.backup import finish_archive_restore
-from cuesta.storage.maintenance.backup_ages import (
+from cuesta.storage.backups.backup import finish_archive_restore
+from cuesta.storage.backups.backup_ages import (
     BASE_BACKUP_INTERVAL_S,
     fetch_backup_ages,
     forget_base_backup,
     record_base_backup,
 )
-from cuesta.storage.maintenance.restored_counters import fetch_version_offset
+from cuesta.storage.connection.database import Database
+from cuesta.storage.errors import BackupError, SchemaError, StoreUnavailableError
 from cuesta.storage.maintenance.upgrade import is_schema_current
+from cuesta.storage.restore.restored_counters import fetch_version_offset
 
 _IS_PRIMARY = "SELECT NOT pg_is_in_recovery()"
 BACKUP_RETRY_DELAY_S = 60

@@ -11,12 +11,12 @@ import typer
 
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.operations.variables import build_option
+from cuesta.ingress.runner import IngressSettings, bind_sockets, run_ingress
 from cuesta.integrations.dialect import Dialect
-from cuesta.server.connections.messages import INGRESS_PATH
-from cuesta.server.connections.outbound import ConnectionSettings
-from cuesta.server.ingress.runner import IngressSettings, bind_sockets, run_ingress
-from cuesta.server.observability.logs import LogLevel, configure_logging
-from cuesta.server.settings import NODE_ADDRESS_PATTERN, AcceptedTokens, format_address, validate_token
+from cuesta.service.connections.messages import INGRESS_PATH
+from cuesta.service.connections.outbound import ConnectionSettings
+from cuesta.service.logs import LogLevel, configure_logging
+from cuesta.service.settings import NODE_ADDRESS_PATTERN, AcceptedTokens, format_address, validate_token
 
 _CPUS_PER_WORKER = 3  # More processes survive a larger flood, but send smaller batches.
 _MAX_DEFAULT_WORKER_COUNT = 8

@@ -13,12 +13,12 @@ from cuesta.cli.operations.variables import build_option
 from cuesta.integrations.dialect import Dialect
 from cuesta.lorawan.duty_cycle import DutyCycleModel
 from cuesta.lorawan.regions import RegionName
+from cuesta.node.http.runner import NodeServer
+from cuesta.node.node import Node
 from cuesta.reconciler.settings import DeliverySettings, EncodingName, SchedulerName
-from cuesta.server.http.runner import NodeServer
-from cuesta.server.node import Node
-from cuesta.server.observability.logs import LogLevel, configure_logging
-from cuesta.server.runtime.clock import SystemClock
-from cuesta.server.settings import (
+from cuesta.service.logs import LogLevel, configure_logging
+from cuesta.service.runtime.clock import SystemClock
+from cuesta.service.settings import (
     DEFAULT_BATCH_INTERVAL_MS,
     NodeSettings,
     TlsFiles,

@@ -1,1 +1,1 @@
-"""Collars: their registration, state, contacts and receipts."""
+"""Reads collars: their states, keys, ear tags and counts."""

@@ -17,7 +17,7 @@ from cuesta.storage.collars.collar_states import (
     IS_UNENFORCED,
     REPORTED_CONTAINMENT,
 )
-from cuesta.storage.collars.groups import AnimalGroup
+from cuesta.storage.collars.status_counts import AnimalGroup
 from cuesta.storage.connection.database import Connection
 from cuesta.storage.plans.announcements import list_announced_collars
 from cuesta.storage.plans.versions import fetch_version_fences

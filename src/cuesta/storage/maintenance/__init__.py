@@ -1,1 +1,1 @@
-"""Migrations, backups and retention."""
+"""Migrations, the fleet key and retention."""

@@ -7,10 +7,10 @@ from typing import Any, NamedTuple, get_args
 from cuesta.event_types import EventType
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError
-from cuesta.storage.notifications.entitlement import HAS_ACCESS, IS_UNASSIGNED, IS_WITHHELD
 from cuesta.storage.notifications.outbox import PERMANENT_FAILURE_COUNT
 from cuesta.storage.notifications.recipients import add_placeholders, delete_unused_recipients
 from cuesta.storage.people.access_log import Action, NewEntry, append_entries
+from cuesta.storage.people.entitlement import HAS_ACCESS, IS_UNASSIGNED, IS_WITHHELD
 from cuesta.storage.ranches.attempts import Attempt, claim_request
 from cuesta.storage.ranches.ranch_records import fetch_ranch
 

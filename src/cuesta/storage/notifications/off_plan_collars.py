@@ -8,11 +8,11 @@ from cuesta.risk.deviations import find_imminent_deviations
 from cuesta.risk.fence_graphs import DELIVERY_TIME_S
 from cuesta.storage.connection.database import Database
 from cuesta.storage.connection.threads import compute_in_transaction
-from cuesta.storage.plans.holdings import fetch_holdings
 from cuesta.storage.plans.loading import load_plans
-from cuesta.storage.plans.risks import load_assessment_inputs
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 from cuesta.storage.ranches.transactions import read_ranch
+from cuesta.storage.risks.assessments import load_assessment_inputs
+from cuesta.storage.risks.holdings import fetch_holdings
 
 LAG_TIMEOUT_S = 1800
 

@@ -12,8 +12,8 @@ from typing import Any
 
 from cuesta.event_types import EventType
 from cuesta.storage.connection.database import Database
-from cuesta.storage.notifications.entitlement import HAS_ACCESS, IS_WITHHELD
-from cuesta.storage.plans.herd_states import fetch_herds
+from cuesta.storage.people.entitlement import HAS_ACCESS, IS_WITHHELD
+from cuesta.storage.progress.herd_states import fetch_herds
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 from cuesta.storage.ranches.transactions import read_ranch
 

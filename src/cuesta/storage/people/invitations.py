@@ -2,9 +2,9 @@
 
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import ConflictError
-from cuesta.storage.notifications.entitlement import HAS_ACCESS
 from cuesta.storage.people.access_log import NewEntry, append_entries
 from cuesta.storage.people.devices import complete_revocations
+from cuesta.storage.people.entitlement import HAS_ACCESS
 from cuesta.storage.people.tokens import TOKEN_COLUMNS, TokenRecord, lock_tokens, log_token_changes
 
 _IS_IN_FURTHER_RANCH = """token_hash = $1 AND grants_access(tokens)

@@ -1,1 +1,1 @@
-"""Loads and saves the plans that `cuesta.domain` decides on."""
+"""The records of plans: changes, edits and versions."""

@@ -7,7 +7,7 @@ from cachetools import FIFOCache
 from cuesta.domain.holdings import is_handover_requested
 from cuesta.risk.inputs import MoveContent
 from cuesta.storage.connection.database import Connection
-from cuesta.storage.edits.edit_records import Edit, decode_fence
+from cuesta.storage.plans.edit_records import Edit, decode_fence
 
 _contents: FIFOCache[str, MoveContent] = FIFOCache(16_384)
 

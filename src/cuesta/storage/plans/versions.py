@@ -16,8 +16,8 @@ from cuesta.domain.handovers import Handover, VersionFence
 from cuesta.domain.schedules import VERSION_BURST
 from cuesta.protocol.fence import MAX_VERSION, Assignment
 from cuesta.storage.connection.database import Connection
-from cuesta.storage.edits.edit_records import decode_fence
 from cuesta.storage.errors import ConflictError, VersionRateError
+from cuesta.storage.plans.edit_records import decode_fence
 from cuesta.storage.ranches.transactions import LockedRanch, RanchSnapshot
 
 # A later release may raise the ceiling, but must never lower it.

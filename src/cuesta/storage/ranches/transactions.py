@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, TIMEOUT_S, Connection, Database
 from cuesta.storage.connection.preemption import Priority
 from cuesta.storage.connection.primary import CHANGE_CHANNEL
-from cuesta.storage.plans.activation import activate_due_moves
+from cuesta.storage.ranches.activation import activate_due_moves
 from cuesta.storage.ranches.ranch_records import RanchNotFoundError
 
 
@@ -76,7 +76,7 @@ async def lock_ranch(connection: Connection, ranch_id: str, now: float) -> Locke
     if row["has_due_moves"] and (
         herd_keys := await activate_due_moves(connection, ranch_id, ranch.plan_time, ranch.revision)
     ):
-        from cuesta.storage.plans.saving import extend_schedules  # That module imports this one.
+        from cuesta.storage.operations.saving import extend_schedules  # That module imports this one.
 
         await extend_schedules(ranch, herd_keys)
     return ranch

@@ -1,0 +1,92 @@
+"""Converts stored collar states to their public form."""
+
+from typing import Any
+
+from cuesta.domain.status import get_status, list_flags
+from cuesta.protocol.fence import convert_to_degrees
+from cuesta.protocol.report import Containment, HandoverState
+from cuesta.schema.collars import Collar, ProbableCause
+from cuesta.schema.edits import CollarProgress
+from cuesta.storage.collars import collar_states
+from cuesta.storage.progress import edit_progress as progress
+
+# A collar that fell silent at or below this charge has probably run out.
+_LOW_BATTERY_PERCENT = 10
+
+_CONTAINMENT_NAMES: dict[int | None, str] = {member: member.name.lower() for member in Containment}
+_HANDOVER_NAMES = [member.name.lower() for member in HandoverState]
+
+
+def convert_collar(collar: collar_states.Collar) -> Collar:
+    # Contacts are saved later than receipts, so the last one can still refer to the previous fence.
+    is_current = (collar.reported_version or 0) >= collar.facts.confirmed_version
+    is_escaped = collar.containment == Containment.ESCAPED  # An escape outlasts its fence.
+    containment = _CONTAINMENT_NAMES.get(collar.containment) if is_current or is_escaped else None
+    facts = collar.facts
+    flags = list_flags(collar.facts)
+    status = get_status(facts, collar.plan.versions)
+    return Collar.model_validate(
+        {
+            "dev_eui": collar.dev_eui,
+            "herd_id": collar.herd_id,
+            "status": status,
+            "has_due_fence": collar.has_due_fence,
+            "needs_attention": containment == "escaped" or any(flag != "never_heard" for flag in flags),
+            "is_unfenced": collar.is_unenforced and collar.plan.is_fence_due,
+            "is_penned": collar.plan.is_penned,
+            "desired_version": facts.desired_version,
+            "due_version": collar.due_version,
+            "confirmed_version": facts.confirmed_version,
+            "stored_version": facts.stored_version,
+            "contained": None if containment in (None, "no_fence") else containment == "contained",
+            "containment": containment,
+            "gateway_id": collar.gateway_id,
+            "battery_percent": collar.battery_percent,
+            "protocol": None if collar.seen_at is None else 2 if collar.capabilities else 1,
+            "handover": _HANDOVER_NAMES[collar.handover or 0],
+            "flags": flags,
+            "retired_at": collar.retired_at,
+            **_describe_contact(collar, is_waiting=status not in ("unassigned", "synced")),
+        }
+    )
+
+
+def convert_collar_progress(entry: progress.CollarProgress) -> CollarProgress:
+    is_waiting = entry.may_still_switch or entry.state not in ("confirmed", "superseded")
+    return CollarProgress.model_validate(
+        {
+            "dev_eui": entry.dev_eui,
+            "version": entry.version,
+            "state": entry.state,
+            "stored_at": entry.stored_at,
+            "confirmed_at": entry.confirmed_at,
+            "may_still_switch": entry.may_still_switch,
+            **(_describe_contact(entry.collar, is_waiting) if entry.collar else {}),
+        }
+    )
+
+
+def _describe_contact(collar: collar_states.Collar, is_waiting: bool) -> dict[str, Any]:
+    position = None
+    if (point := collar.position) is not None:
+        longitude, latitude = convert_to_degrees(point)
+        position = {"longitude": longitude, "latitude": latitude}
+    return {
+        "animal_id": collar.animal_id,
+        "last_contact_at": collar.seen_at,
+        "position": position,
+        "position_at": collar.position_at if position else None,
+        "probable_cause": _diagnose_delay(collar) if is_waiting and collar.retired_at is None else None,
+    }
+
+
+def _diagnose_delay(collar: collar_states.Collar) -> ProbableCause:
+    battery_percent = collar.battery_percent
+    flags = list_flags(collar.facts)
+    if "silent" in flags and battery_percent is not None and battery_percent <= _LOW_BATTERY_PERCENT:
+        return "low_battery"
+    if flags:
+        return flags[0]
+    if get_status(collar.facts, collar.plan.versions) == "stored":
+        return "awaiting_activation"
+    return "awaiting_downlink" if collar.fragment_count else "awaiting_report"

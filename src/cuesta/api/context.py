@@ -1,0 +1,45 @@
+"""What the node supplies to the API."""
+
+from contextlib import AbstractAsyncContextManager
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Annotated
+
+from fastapi import Depends, Request
+
+from cuesta.api.event_polls import EventPolls
+from cuesta.api.live_view import LiveView
+from cuesta.api.proof_slots import ProofSlots
+from cuesta.domain.clock import Clock
+from cuesta.service.overload import UploadSlots
+from cuesta.service.runtime.tasks import BackgroundTasks
+from cuesta.service.settings import NodeSettings
+from cuesta.storage.connection.database import TIMEOUT_S, Database
+from cuesta.storage.ranches.transactions import RanchSnapshot, read_ranch
+
+
+@dataclass(frozen=True, slots=True)
+class ApiContext:
+    database: Database
+    settings: NodeSettings
+    live_view: LiveView
+    clock: Clock
+    upload_slots: UploadSlots = field(default_factory=UploadSlots)
+    proof_slots: ProofSlots = field(default_factory=ProofSlots)
+    event_polls: EventPolls = field(default_factory=EventPolls)
+    tasks: BackgroundTasks = field(default_factory=BackgroundTasks)
+
+    def read_ranch(
+        self, ranch_id: str, timeout_s: float = TIMEOUT_S, reuses_plans: bool = False
+    ) -> AbstractAsyncContextManager[RanchSnapshot]:
+        get_time = partial(self.clock.get_time, ranch_id)
+        return read_ranch(self.database, ranch_id, get_time, timeout_s, reuses_plans)
+
+
+# Dependencies are coroutines because FastAPI would run a plain function in a thread.
+async def get_context(request: Request) -> ApiContext:
+    context: ApiContext = request.app.state.context
+    return context
+
+
+Context = Annotated[ApiContext, Depends(get_context)]

@@ -1,0 +1,90 @@
+"""Routes for the destinations of notifications. Only a manager decides where the server sends."""
+
+import asyncio
+from dataclasses import replace
+from typing import Annotated, Any
+
+from fastapi import Depends
+
+from cuesta.api.access import MANAGER_ONLY, Caller, check_role, has_role
+from cuesta.api.attempts import KeyedAttempt
+from cuesta.api.context import Context
+from cuesta.api.paging import Cursor, Limit, build_page
+from cuesta.api.problems import ProblemError
+from cuesta.api.route_class import RANCH_PATH, create_router
+from cuesta.notifications import signed_webhook
+from cuesta.notifications.errors import InvalidDestinationError
+from cuesta.notifications.services import get_service_name
+from cuesta.schema.base import DEFAULT_PAGE_SIZE, Page, RanchId, ResourceId
+from cuesta.schema.notifications import Destination, DestinationRequest, SavedDestination, Subscription
+from cuesta.storage.notifications import destinations
+from cuesta.storage.notifications.destinations import Address, DestinationChange
+
+router = create_router("notifications", f"{RANCH_PATH}/destinations")
+
+
+async def _describe_change(
+    caller: Caller, ranch_id: RanchId, destination_id: ResourceId, attempt: KeyedAttempt
+) -> DestinationChange:
+    only_person_id = None if has_role(caller, "owner") else caller.person_id
+    return DestinationChange(ranch_id, destination_id, caller.name, only_person_id, attempt)
+
+
+_Change = Annotated[DestinationChange, Depends(_describe_change)]
+
+
+@router.get("")
+async def list_destinations(
+    context: Context,
+    caller: Caller,
+    ranch_id: RanchId,
+    cursor: Cursor = None,
+    limit: Limit = DEFAULT_PAGE_SIZE,
+) -> Page[Destination]:
+    items = []
+    for record in await destinations.list_destinations(context.database, ranch_id, cursor or "", limit + 1):
+        may_change = has_role(caller, "owner") or record.person_id == caller.person_id
+        items.append(Destination.model_validate(record if may_change else replace(record, recipients=[])))
+    return build_page(items, limit, lambda item: item.id)
+
+
+@router.put("/{destination_id}", dependencies=MANAGER_ONLY)
+async def put_destination(context: Context, change: _Change, request: DestinationRequest) -> SavedDestination:
+    try:
+        if signed_webhook.is_webhook_url(request.url):
+            address = Address(request.url, signed_webhook.SERVICE_NAME, signed_webhook.create_secret())
+        else:
+            address = Address(request.url, await asyncio.to_thread(get_service_name, request.url), None)
+    except InvalidDestinationError as error:
+        raise ProblemError(422, "invalid_destination", str(error)) from None
+    record = await destinations.put_destination(
+        context.database, change, address, _get_settings(request), request.replace
+    )
+    return SavedDestination.model_validate(record)
+
+
+@router.patch("/{destination_id}")
+async def update_subscription(
+    context: Context, caller: Caller, change: _Change, request: Subscription
+) -> Destination:
+    """Choose the events and language of one's own destination. An owner may change any, and its person."""
+    if "person_id" in request.model_fields_set:
+        check_role(caller, "owner", "setting person_id")
+    record = await destinations.update_destination(context.database, change, _get_settings(request))
+    return Destination.model_validate(record)
+
+
+@router.post("/{destination_id}/test", status_code=202)
+async def request_test_message(context: Context, change: _Change) -> Destination:
+    """Queue a test message. `is_test_pending` is true until every recipient has accepted a message."""
+    return Destination.model_validate(await destinations.request_test_message(context.database, change))
+
+
+@router.delete("/{destination_id}", status_code=204)
+async def delete_destination(context: Context, change: _Change) -> None:
+    """Remove one's own destination. An owner may remove any."""
+    await destinations.delete_destination(context.database, change)
+
+
+def _get_settings(request: Subscription) -> dict[str, Any]:
+    return request.model_dump(include=set(Subscription.model_fields), exclude_unset=True)

@@ -1,0 +1,106 @@
+"""Collects a forecast's input from the database and from each ranch's owner."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from functools import cache
+
+from cuesta.api.context import ApiContext
+from cuesta.forecast.inputs import ForecastInput, HerdMove, ObservedGateway, ObservedHerd, ObservedRanch
+from cuesta.geometry.geojson import parse_fence
+from cuesta.lorawan.sensitivity import GATEWAY_SENSITIVITY_DBM
+from cuesta.protocol.capabilities import Capabilities
+from cuesta.protocol.fence import snap_point
+from cuesta.reconciler.links.survey import LinkCounts, RanchSurvey
+from cuesta.schema.forecasts import ForecastMove, ForecastRequest
+from cuesta.service.membership.cells import assign_cells
+from cuesta.storage.cooperative import forecasts
+from cuesta.storage.errors import NotFoundError
+from cuesta.storage.gateways.links import list_neighbours
+from cuesta.storage.plans.loading import load_plans
+from cuesta.storage.ranches import features
+from cuesta.storage.ranches.ranch_records import RanchNotFoundError
+from cuesta.storage.registration.imports import list_ranch_names
+
+_PLANNING_HORIZON_S = 86_400
+_decode_capabilities = cache(Capabilities.from_int)
+
+
+async def observe_fleet(context: ApiContext, request: ForecastRequest) -> ForecastInput:
+    """Return the cells in which a herd moves, each with all of its ranches."""
+    names = await list_ranch_names(context.database, None)
+    moves_by_ranch = defaultdict(list)
+    for move in request.moves or ():
+        if move.ranch_id not in names:
+            raise RanchNotFoundError(move.ranch_id)
+        moves_by_ranch[move.ranch_id].append(move)
+    cell_ids = {ranch_id: ranch_id for ranch_id in names} | assign_cells(
+        await list_neighbours(context.database)
+    )
+    cells: dict[str, list[ObservedRanch]] = {cell_ids[ranch_id]: [] for ranch_id in moves_by_ranch or names}
+    for ranch_id, name in names.items():
+        if cell_ids[ranch_id] in cells:
+            moves = moves_by_ranch[ranch_id] if request.moves else None
+            cells[cell_ids[ranch_id]].append(await _observe_ranch(context, ranch_id, name, moves))
+    gateways = {
+        gateway_id: ObservedGateway(snap_point(*location) if location else None, limit)
+        for gateway_id, location, limit in await forecasts.list_gateway_facts(context.database)
+    }
+    return ForecastInput(
+        context.settings.delivery, list(cells.values()), gateways, request.spread_s, request.deadline_s
+    )
+
+
+async def _observe_ranch(
+    context: ApiContext, ranch_id: str, name: str, moves: Sequence[ForecastMove] | None
+) -> ObservedRanch:
+    async with context.read_ranch(ranch_id) as ranch:
+        herd_facts = await forecasts.fetch_herd_facts(ranch)
+        plans = await load_plans(ranch, None, with_collars=False)
+    herd_ids = [herd.herd_id for herd in herd_facts]
+    if moves is None:
+        planned_ids = {
+            herd.herd_id
+            for herd in plans.herds.values()
+            if any(0 < move.starts_at - plans.now <= _PLANNING_HORIZON_S for move in herd.moves)
+        }
+        herd_moves = {herd_id: HerdMove(None, None) for herd_id in herd_ids if herd_id not in planned_ids}
+    else:
+        planned_ids = set()
+        herd_moves = await _resolve_moves(context, moves, herd_ids)
+    survey = await context.live_view.get_survey(ranch_id) or RanchSurvey(LinkCounts(), [])
+    observations = {
+        each.dev_eui: each
+        for each in survey.collars
+        if each.signals_dbm and each.spreading_factor in GATEWAY_SENSITIVITY_DBM
+    }
+    herds = [
+        ObservedHerd(
+            herd.herd_id,
+            [_decode_capabilities(value) if value else None for value in herd.capabilities],
+            [observations[dev_eui] for dev_eui in herd.dev_euis if dev_eui in observations],
+            None if herd.longitude is None or herd.latitude is None else (herd.longitude, herd.latitude),
+            herd.held_fences,
+            herd_moves.get(herd.herd_id),
+            herd.herd_id in planned_ids,
+        )
+        for herd in herd_facts
+    ]
+    return ObservedRanch(ranch_id, name, herds, survey.counts)
+
+
+async def _resolve_moves(
+    context: ApiContext, moves: Sequence[ForecastMove], herd_ids: Sequence[str]
+) -> dict[str, HerdMove]:
+    """Return each herd's move. If a herd has several moves, the last one applies."""
+    herd_moves: dict[str, HerdMove] = {}
+    for move in moves:
+        if move.herd_id and move.herd_id not in herd_ids:
+            raise NotFoundError(f"ranch {move.ranch_id!r} has no collar in herd {move.herd_id!r}")
+        fence = None
+        if move.paddock_id:
+            paddock = await features.get_feature(context.database, move.ranch_id, "paddock", move.paddock_id)
+            fence = parse_fence(paddock.geometry)
+        herd_moves |= dict.fromkeys(
+            [move.herd_id] if move.herd_id else herd_ids, HerdMove(move.start_s, fence)
+        )
+    return herd_moves

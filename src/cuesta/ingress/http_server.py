@@ -1,0 +1,116 @@
+"""Accepts an ingress's connections, and reads all of them once per batch.
+
+Every webhook passes through here, also those that are shed, so its cost bounds the overload that can be
+survived. Waking for a request costs more than handling it (journal/ingress.md). The sockets therefore have
+their own epoll set, which the event loop watches only while no request arrives.
+"""
+
+import asyncio
+import select
+import socket
+import time
+from collections.abc import Callable
+
+from cuesta.ingress.http_connection import HttpConnection, RequestHandler
+from cuesta.service.logs import logger
+from cuesta.service.overload import LISTEN_QUEUE_LENGTH, TICK_INTERVAL_S
+
+# This limit applies per iteration of the event loop, so that the nodes' responses and credit are read during
+# a flood.
+_MAX_BATCH_SIZE = 256
+_EXPIRY_INTERVAL_S = 1.0
+_ITERATIONS_PER_BATCH = 2  # The event loop needs these to send a batch, and to read the nodes' responses.
+
+
+class HttpServer:
+    def __init__(
+        self, listener: socket.socket, handle_request: RequestHandler, get_batch_interval: Callable[[], float]
+    ) -> None:
+        self._listener = listener
+        self._handle_request = handle_request
+        self._get_batch_interval = get_batch_interval
+        self._connections: dict[int, HttpConnection] = {}  # The key is the file descriptor.
+        self._epoll = select.epoll()
+        self._loop = asyncio.get_running_loop()
+
+    async def serve_until(self, should_exit: asyncio.Event) -> None:
+        """When `should_exit` is set, stop listening, and finish the requests in progress."""
+        self._listener.setblocking(False)
+        self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)  # Connections inherit this.
+        self._listener.listen(LISTEN_QUEUE_LENGTH)
+        self._epoll.register(self._listener, select.EPOLLIN)
+        async with asyncio.TaskGroup() as tasks:
+            reading = tasks.create_task(self._read_batches())
+            expiry = tasks.create_task(self._close_expired_connections())
+            await should_exit.wait()
+            await self._drain_connections()
+            reading.cancel()
+            expiry.cancel()
+
+    async def _drain_connections(self) -> None:
+        self._accept_connections()
+        self._listener.close()
+        for connection in list(self._connections.values()):
+            connection.drain()
+        while self._connections:  # noqa: ASYNC110 - An event would add work to every connection.
+            await asyncio.sleep(TICK_INTERVAL_S)
+
+    async def _read_batches(self) -> None:
+        while True:
+            events = self._epoll.poll(0, _MAX_BATCH_SIZE)
+            for descriptor, _ in events:
+                if connection := self._connections.get(descriptor):
+                    connection.read_requests()
+                elif descriptor == self._listener.fileno():
+                    self._accept_connections()
+            if len(events) == _MAX_BATCH_SIZE:
+                await asyncio.sleep(0)
+            elif events:
+                await self._wait_for_next_batch()
+            else:
+                await self._wait_for_request()
+
+    async def _wait_for_request(self) -> None:
+        is_readable = asyncio.Event()
+        self._loop.add_reader(self._epoll, is_readable.set)
+        try:
+            await is_readable.wait()
+        finally:
+            self._loop.remove_reader(self._epoll)
+
+    async def _wait_for_next_batch(self) -> None:
+        """Block the whole process, so that the nodes' responses are read and answered with a batch too.
+
+        All processes of an ingress wake at the same instants, so a node gets one batch.
+        """
+        interval_s = self._get_batch_interval()
+        batch_time = (time.monotonic() // interval_s + 1) * interval_s if interval_s else 0.0
+        for _ in range(_ITERATIONS_PER_BATCH):
+            await asyncio.sleep(0)
+        if (delay_s := batch_time - time.monotonic()) > 0:
+            time.sleep(delay_s)  # noqa: ASYNC251
+
+    def _accept_connections(self) -> None:
+        for _ in range(LISTEN_QUEUE_LENGTH):
+            try:
+                client_socket, _ = self._listener.accept()
+            except (BlockingIOError, ConnectionAbortedError):
+                return
+            except OSError as error:  # The process lacks descriptors or memory.
+                logger.warning("accept_failed", reason=str(error))
+                self._epoll.modify(self._listener, 0)
+                self._loop.call_later(_EXPIRY_INTERVAL_S, self._resume_accepting)
+                return
+            HttpConnection(client_socket, self._epoll, self._connections, self._handle_request)
+
+    def _resume_accepting(self) -> None:
+        if self._listener.fileno() >= 0:
+            self._epoll.modify(self._listener, select.EPOLLIN)
+
+    async def _close_expired_connections(self) -> None:
+        while True:
+            checked_at = time.monotonic()
+            # After a pause of this process, waiting requests are read first.
+            await asyncio.sleep(_EXPIRY_INTERVAL_S)
+            for connection in [each for each in self._connections.values() if each.deadline < checked_at]:
+                connection.close()

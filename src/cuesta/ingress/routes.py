@@ -1,0 +1,39 @@
+"""The routes of an ingress: webhooks, `/healthz` and `/readyz`."""
+
+from http import HTTPStatus
+from urllib.parse import unquote
+
+import msgspec
+
+from cuesta.ingress.http_connection import HttpConnection
+from cuesta.ingress.request_heads import HttpRequest
+from cuesta.ingress.router import IngressRouter
+from cuesta.service.connections.outbound import build_unavailable_error
+from cuesta.service.http.asgi import HttpError
+from cuesta.service.webhooks.endpoint import WEBHOOK_PREFIX, WebhookEndpoint
+
+
+class IngressRoutes:
+    def __init__(self, endpoint: WebhookEndpoint, router: IngressRouter) -> None:
+        self._endpoint = endpoint
+        self._router = router
+
+    def handle_request(self, request: HttpRequest, connection: HttpConnection) -> None:
+        encoded_path, _, query = request.target.partition(b"?")
+        path = unquote(encoded_path.decode("latin-1"))
+        if not path.startswith(WEBHOOK_PREFIX):
+            self._answer_probe(path, connection)
+        elif error := self._endpoint.check_head(request.method, path, request.headers):
+            connection.respond(error)
+        else:
+            self._endpoint.submit_body(path, query, request.headers, request.body, connection.respond)
+
+    def _answer_probe(self, path: str, connection: HttpConnection) -> None:
+        if path == "/healthz":
+            connection.respond_with_json(msgspec.json.encode({"status": "alive"}))
+        elif path != "/readyz":
+            connection.respond(HttpError(HTTPStatus.NOT_FOUND, "not_found", "an ingress takes only webhooks"))
+        elif addresses := self._router.peers.get_live_addresses():
+            connection.respond_with_json(msgspec.json.encode({"status": "ready", "nodes": sorted(addresses)}))
+        else:
+            connection.respond(build_unavailable_error(self._router.describe_failures()))

@@ -1,0 +1,1 @@
+"""Writes the reconcilers' downlinks to the network server."""

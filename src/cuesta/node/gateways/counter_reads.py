@@ -1,0 +1,148 @@
+"""Reads the downlink counters that reveal a network server's unreported frames.
+
+A read is not retried. Its uplink stays charged until the read that follows the device's next one.
+"""
+
+import asyncio
+from functools import partial
+from math import ceil
+from zlib import crc32
+
+from cuesta.domain.clock import Clock
+from cuesta.integrations.errors import NetworkServerError
+from cuesta.lorawan.events import NetworkEvent, Uplink
+from cuesta.lorawan.server_records import DownlinkCounters
+from cuesta.node.delivery.network_server import NetworkServer
+from cuesta.node.ranches.registry import Ranches
+from cuesta.node.runtime.batching import Batcher
+from cuesta.reconciler.airtime.devices import CounterRead
+from cuesta.reconciler.airtime.other_downlinks import OtherDownlinks
+from cuesta.reconciler.collars.uplink_order import convert_timestamp
+from cuesta.reconciler.settings import DeliverySettings
+from cuesta.service.runtime.tasks import BackgroundTasks
+
+# A server gets one batch at a time. By default, ChirpStack has 10 database connections for all of its work.
+# A long backlog makes the batches larger, because a read that is dropped costs airtime for an hour.
+MAX_BATCH_SIZE = 8
+OVERDUE_READ_INTERVAL_S = 1.0
+_READ_INTERVAL_S = 2
+_PHASE_COUNT = 8  # A power of two makes the fractions of a second exact.
+
+_CounterBatcher = Batcher[str, DownlinkCounters | NetworkServerError]
+
+
+class CounterReads:
+    def __init__(
+        self,
+        settings: DeliverySettings,
+        ranches: Ranches,
+        server: NetworkServer,
+        tasks: BackgroundTasks,
+        clock: Clock,
+    ) -> None:
+        self._settings = settings
+        self._ranches = ranches
+        self._server = server
+        self._tasks = tasks
+        self._clock = clock
+        self._batchers: dict[str | None, _CounterBatcher] = {}  # The key is the server's URL.
+        self._running: set[OtherDownlinks] = set()
+        self._unknown_devices: dict[str, OtherDownlinks] = {}  # The key is the ranch in the webhook's URL.
+
+    def record_unknown_device(self, ranch_id: str, event: NetworkEvent) -> None:
+        """Account for a device that shares an application with collars, and is not registered."""
+        if not self._settings.must_enforce_duty_cycle:
+            return
+        if ranch_id not in self._ranches.gateways:
+            ranch_id = ""
+        if ranch_id not in self._unknown_devices:
+            self._unknown_devices[ranch_id] = OtherDownlinks(self._settings, self._ranches.gateways[ranch_id])
+        downlinks = self._unknown_devices[ranch_id]
+        now = self._clock.get_time(ranch_id)
+        if isinstance(event, Uplink):
+            downlinks.record_uplink(event, convert_timestamp(event.received_at, now))
+        else:
+            downlinks.record_event(event, now)
+        self.start_reads(ranch_id, downlinks)
+
+    def start_reads(self, ranch_id: str, downlinks: OtherDownlinks) -> None:
+        if downlinks.new_dev_euis:
+            now = self._clock.get_time(ranch_id)
+            self._tasks.start(self._read_counters(ranch_id, downlinks, downlinks.new_dev_euis.copy(), now))
+            downlinks.new_dev_euis.clear()
+        if downlinks.due_reads and downlinks not in self._running:
+            self._running.add(downlinks)
+            self._tasks.start(self._read_due_counters(ranch_id, downlinks))
+
+    async def read_overdue_devices(self) -> None:
+        """Charge the answers to uplinks whose webhooks have reached no node."""
+        if not self._settings.reads_downlink_counters:
+            return
+        owners = [
+            (each.ranch_id, each.reconciler.other_downlinks)
+            for each in self._ranches.list_all()
+            if each.is_active
+        ]
+        await asyncio.gather(
+            *(
+                self._read_overdue_device(ranch_id, downlinks, *device)
+                for ranch_id, downlinks in (*owners, *self._unknown_devices.items())
+                if downlinks
+                for device in downlinks.overdue.pop_due_devices(self._clock.get_time(ranch_id)).items()
+            )
+        )
+
+    async def _read_overdue_device(
+        self, ranch_id: str, downlinks: OtherDownlinks, dev_eui: str, accounted_timestamp: float
+    ) -> None:
+        counters = await asyncio.shield(self._get_batcher(ranch_id).submit(object(), dev_eui))
+        if isinstance(counters, DownlinkCounters) and downlinks.has_unheard_frames(dev_eui, counters):
+            log = await self._server.fetch_frame_log(ranch_id, dev_eui)
+            now = self._clock.get_time(ranch_id)
+            downlinks.charge_unheard_frames(dev_eui, counters, log, accounted_timestamp, now)
+
+    async def _read_due_counters(self, ranch_id: str, downlinks: OtherDownlinks) -> None:
+        """The ranches of one phase share batches. With only one, enqueues would meet a burst of reads."""
+        phase_s = crc32(ranch_id.encode()) % _PHASE_COUNT / _PHASE_COUNT * _READ_INTERVAL_S
+        try:
+            while downlinks.due_reads:
+                due_at = (
+                    ceil((downlinks.due_reads[0][0] - phase_s) / _READ_INTERVAL_S) * _READ_INTERVAL_S
+                    + phase_s
+                )
+                async with await self._clock.start_timer(ranch_id, due_at):
+                    now = max(due_at, self._clock.get_time(ranch_id))
+                    await self._read_counters(ranch_id, downlinks, downlinks.pop_due_reads(now), now)
+        finally:
+            self._running.remove(downlinks)
+
+    async def _read_counters(
+        self, ranch_id: str, downlinks: OtherDownlinks, dev_euis: list[str], now: float
+    ) -> None:
+        async def charge_frames(dev_eui: str, read: CounterRead) -> None:
+            downlinks.charge_frames(read, await self._server.fetch_frame_log(ranch_id, dev_eui), now)
+
+        batcher = self._get_batcher(ranch_id)
+        # Each key is unique, because the result of a read that is already in flight would be too old.
+        results = [batcher.submit(object(), dev_eui) for dev_eui in dev_euis]
+        log_reads = []
+        for dev_eui, result in zip(dev_euis, results, strict=True):
+            # The batcher must still be able to resolve `result` if this task is cancelled.
+            counters = await asyncio.shield(result)
+            if not isinstance(counters, DownlinkCounters):
+                downlinks.record_failed_read(dev_eui, now)
+            elif read := downlinks.record_counters(
+                dev_eui, counters, now, self._clock.get_time(ranch_id) - now
+            ):
+                log_reads.append(self._tasks.start(charge_frames(dev_eui, read)))
+        if log_reads:
+            await asyncio.wait(log_reads)
+
+    def _get_batcher(self, ranch_id: str) -> _CounterBatcher:
+        url = self._server.get_url(ranch_id)
+        if url not in self._batchers:
+            fetch_batch = partial(self._server.fetch_counters, ranch_id)
+            self._batchers[url] = Batcher(
+                fetch_batch, self._tasks, min_interval_s=0.0, max_batch_size=MAX_BATCH_SIZE
+            )
+        return self._batchers[url]

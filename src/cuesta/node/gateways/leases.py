@@ -1,0 +1,138 @@
+"""Reports this node's airtime to the database, and renews its leases before they run out."""
+
+import asyncio
+import time
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from uuid import uuid4
+
+from cuesta.domain.airtime import LEASE_CHARGE_DURATION_S, LEASE_DURATION_S
+from cuesta.domain.clock import Clock
+from cuesta.domain.report_order import MAX_WEBHOOK_LATENCY_S
+from cuesta.node.ranches.registry import Ranches
+from cuesta.node.runtime.batching import Batcher
+from cuesta.reconciler.airtime.ledger import RESERVE_FRACTION, AirtimeAccount
+from cuesta.reconciler.airtime.reservation import Reservation
+from cuesta.service.runtime.tasks import BackgroundTasks
+from cuesta.storage.connection.database import Database
+from cuesta.storage.errors import StoreUnavailableError
+from cuesta.storage.gateways.airtime import exchange_airtime, release_reserve, renew_reserve
+
+REPORT_INTERVAL_S = 0.5
+_RESERVE_RENEWAL_INTERVAL_S = 30.0
+_RESERVE_SHARE_COUNT = 4  # The shares are for three nodes and for one that has crashed within the hour.
+_BATCH_SIZE = 100  # Building a batch blocks the event loop for a few milliseconds.
+# An enqueue without a lease waits for the first of these, then tries the reserve, and then waits for the
+# second. ChirpStack's default leaves 100 ms for the enqueue.
+_LEASE_TIMEOUTS_S = (0.05, 0.5)
+
+
+class AirtimeLeases:
+    def __init__(self, database: Database, ranches: Ranches, tasks: BackgroundTasks, clock: Clock) -> None:
+        self._database = database
+        self._ranches = ranches
+        self._clock = clock
+        self._process_id = uuid4()
+        self._exchange_lock = asyncio.Lock()  # An account must not have two reports in flight.
+        self._renewals: Batcher[tuple[str, Reservation], None] = Batcher(
+            self._renew_leases, tasks, min_interval_s=0.0
+        )
+        self._scan_times: dict[str, float] = {}  # Only a lease that was used since then can have become low.
+        self._reserve_fraction = 0.0
+        self._reserve_renewed_at = 0.0
+
+    async def pay_reservation(self, ranch_id: str, reservation: Reservation) -> bool:
+        """Obtain the leases that `reservation` lacks, and return whether its downlink may be written."""
+        renewal = None
+        if self._ranches.is_store_available:
+            renewal = self._renewals.submit(id(reservation), (ranch_id, reservation))
+        for timeout_s in _LEASE_TIMEOUTS_S:
+            if renewal:
+                await asyncio.wait([renewal], timeout=timeout_s)
+            has_reserve = time.time() < self._reserve_renewed_at + LEASE_DURATION_S
+            if reservation.pay_airtime(self._clock.get_time(ranch_id), self._reserve_fraction * has_reserve):
+                return True
+        return False
+
+    async def report_airtime(self) -> None:
+        """Report the accounts that are due, and give up the leases of those that are no longer used."""
+        await self.renew_reserve()
+        pending_counts = {
+            ranch.ranch_id: ranch.reconciler.pending_count
+            for ranch in self._ranches.list_all()
+            if ranch.is_active
+        }
+        due: dict[AirtimeAccount, str] = {}
+        in_use: set[AirtimeAccount] = set()
+        for ranch_id, gateways in self._ranches.gateways.items():
+            now = self._clock.get_time(ranch_id) if gateways.account_use_times else 0.0
+            scanned_at = self._scan_times.get(ranch_id, 0.0)
+            self._scan_times[ranch_id] = now - MAX_WEBHOOK_LATENCY_S
+            for account, used_at in list(gateways.account_use_times.items()):
+                if ranch_id not in pending_counts or now > used_at + LEASE_DURATION_S:
+                    del gateways.account_use_times[account]
+                    due[account] = ranch_id
+                    continue
+                account.pending_count = pending_counts[ranch_id] + account.pending_count * (account in in_use)
+                in_use.add(account)
+                if account.needs_report(now, used_at) or (
+                    used_at >= scanned_at and account.is_lease_low(now)
+                ):
+                    due[account] = ranch_id
+        await self._exchange_batches(due, in_use)
+
+    async def renew_reserve(self) -> None:
+        now = time.time()
+        if (
+            self._ranches.gateway_table.is_leased
+            and now > self._reserve_renewed_at + _RESERVE_RENEWAL_INTERVAL_S
+        ):
+            self._reserve_fraction = await renew_reserve(
+                self._database,
+                self._process_id,
+                RESERVE_FRACTION / _RESERVE_SHARE_COUNT,
+                RESERVE_FRACTION,
+                LEASE_CHARGE_DURATION_S,
+            )
+            self._reserve_renewed_at = now
+
+    async def release_leases(self) -> None:
+        """Leave all unspent airtime to the other nodes. Call after the last enqueue."""
+        due: dict[AirtimeAccount, str] = {}
+        for ranch_id, gateways in self._ranches.gateways.items():
+            linked = [account for link in gateways.values() for account in link.gateway.accounts.values()]
+            due |= dict.fromkeys([*linked, *gateways.account_use_times], ranch_id)
+        has_reserve = self._reserve_fraction > 0
+        self._reserve_fraction = 0.0
+        await self._exchange_batches(due, in_use=set())
+        if has_reserve and not any(
+            account.paid_from_reserve.get_total_s(self._clock.get_time(ranch_id))
+            for account, ranch_id in due.items()
+        ):
+            await release_reserve(self._database, self._process_id)
+
+    async def _renew_leases(self, reservations: list[tuple[str, Reservation]]) -> Sequence[None]:
+        with suppress(StoreUnavailableError):
+            due = {
+                account: ranch_id
+                for ranch_id, reservation in reservations
+                if not reservation.is_released and not reservation.pay_airtime(self._clock.get_time(ranch_id))
+                for account in reservation.airtimes_s
+            }
+            await self._exchange_batches(due, in_use=set(due))
+        return ()
+
+    async def _exchange_batches(self, due: Mapping[AirtimeAccount, str], in_use: set[AirtimeAccount]) -> None:
+        requests = [(account, ranch_id, account in in_use) for account, ranch_id in due.items()]
+        for index in range(0, len(requests), _BATCH_SIZE):
+            async with self._exchange_lock:
+                await self._exchange_reports(requests[index : index + _BATCH_SIZE])
+
+    async def _exchange_reports(self, requests: list[tuple[AirtimeAccount, str, bool]]) -> None:
+        reports = {
+            account: account.build_report(self._clock.get_time(ranch_id), is_in_use)
+            for account, ranch_id, is_in_use in requests
+        }
+        grants = await exchange_airtime(self._database, self._process_id, list(reports.values()))
+        for (account, report), grant in zip(reports.items(), grants, strict=True):
+            account.apply_grant(report, grant)

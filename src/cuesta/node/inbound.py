@@ -1,0 +1,168 @@
+"""A node's end of its connections: admits their webhooks, runs their calls, and grants them credit."""
+
+import asyncio
+import inspect
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from math import inf
+from typing import Any
+
+import msgspec
+from starlette.types import Receive, Send
+
+from cuesta.node.webhooks.admission import Admission
+from cuesta.service.connections import messages
+from cuesta.service.connections.messages import Call, Hints, NodeStatus, Refusal, Reply, Request, Response
+from cuesta.service.http.asgi import HttpError
+from cuesta.service.overload import HEARTBEAT_INTERVAL_S
+from cuesta.service.runtime.tasks import BackgroundTasks
+from cuesta.service.webhooks.outcomes import OutcomeCounts
+from cuesta.service.webhooks.webhook import Webhook
+
+
+class _Connection:
+    """Collects what there is to send in `response`.
+
+    A message follows each batch of webhooks. Later answers wait for the next one, for at most one batch
+    interval, because waking up to send them costs as much as handling several webhooks.
+    """
+
+    def __init__(self, is_peer: bool, admission: Admission) -> None:
+        self.is_peer = is_peer
+        self.response = Response()
+        self.has_output = asyncio.Event()
+        self._admission = admission
+        self._received_count = self._dequeued_count = 0
+        self._send_timer: asyncio.TimerHandle | None = None
+
+    def admit_webhooks(self, request: Request, now: float) -> None:
+        add_webhook = self._admission.add_webhook
+        return_credit = self._return_credit
+        for number, (ranch_id, priority, event) in enumerate(request.webhooks, self._received_count):
+            respond = partial(self._answer_webhook, number)
+            add_webhook(Webhook(ranch_id, event, priority, respond, now, self.is_peer, return_credit))
+        self._received_count += len(request.webhooks)
+
+    async def send_responses(self, send: Send) -> None:
+        with suppress(OSError):  # The connection is closed, which its reader learns too.
+            while True:
+                await self.has_output.wait()
+                self.has_output.clear()
+                if self._send_timer:
+                    self._send_timer.cancel()
+                    self._send_timer = None
+                response, self.response = self.response, Response()
+                response.credit_limit = self._dequeued_count + self._admission.credit
+                response.batch_interval_s = self._get_batch_interval()
+                await send({"type": "websocket.send", "bytes": messages.encode_message(response)})
+
+    def _get_batch_interval(self) -> float:
+        """A forwarded webhook has already waited for one batch."""
+        return 0.0 if self.is_peer else self._admission.batch_interval_s
+
+    def _start_send_timer(self) -> None:
+        loop = asyncio.get_running_loop()
+        self._send_timer = loop.call_later(self._get_batch_interval(), self.has_output.set)
+
+    def _return_credit(self) -> None:
+        self._dequeued_count += 1
+        if self._dequeued_count == self._received_count:
+            self.has_output.set()
+        elif not self._send_timer:
+            self._start_send_timer()
+
+    def _answer_webhook(self, number: int, error: HttpError | None) -> None:
+        if error:
+            self.response.refusals.append(Refusal(number, error.status, error.code, str(error)))
+        else:
+            self.response.accepted_numbers.append(number)
+        if not self._send_timer:
+            self._start_send_timer()
+
+
+class InboundConnections:
+    def __init__(
+        self,
+        admission: Admission,
+        outcomes: OutcomeCounts,
+        tasks: BackgroundTasks,
+        get_status: Callable[[], NodeStatus],
+        record_status: Callable[[NodeStatus], None] = lambda _: None,
+    ) -> None:
+        self.opened_count = 0
+        self.late_receipts_reported_at = -inf
+        self._admission = admission
+        self._outcomes = outcomes
+        self._tasks = tasks
+        self._get_status = get_status
+        self._record_status = record_status
+        self._connections: set[_Connection] = set()
+        self._procedures: dict[str, tuple[Any, Callable[[Any], object]]] = {}
+        self._shedding_until = -inf
+
+    def is_shedding(self, now: float) -> bool:
+        """Return whether a sender is refusing some of this node's webhooks."""
+        return now < self._shedding_until
+
+    def add_procedure(self, name: str, argument_type: object, function: Callable[[Any], object]) -> None:
+        """Let peers call `function`, which may return an awaitable."""
+        self._procedures[name] = argument_type, function
+
+    def send_status(self) -> None:
+        status = self._get_status()
+        for connection in self._connections:
+            connection.response.status = status
+            connection.has_output.set()
+
+    def send_hints(self, hints: Hints) -> None:
+        """Add `hints` to the next message to each ingress."""
+        for connection in self._connections:
+            if not connection.is_peer:
+                connection.response.hints.append(hints)
+
+    async def serve_connection(self, is_peer: bool, receive: Receive, send: Send) -> None:
+        """Serve an authenticated and accepted WebSocket until it is closed."""
+        connection = _Connection(is_peer, self._admission)
+        self.opened_count += 1
+        self._connections.add(connection)
+        writer = self._tasks.start(connection.send_responses(send))
+        self.send_status()
+        try:
+            while data := (await receive()).get("bytes"):
+                self._handle_request(connection, messages.decode_request(data))
+        except msgspec.DecodeError as error:
+            self._tasks.record_failure("serve_connection", error)
+        finally:
+            writer.cancel()
+            self._connections.remove(connection)
+
+    def _handle_request(self, connection: _Connection, request: Request) -> None:
+        now = time.monotonic()
+        for status in request.peer_statuses:
+            self._record_status(status)
+        connection.admit_webhooks(request, now)
+        for call in request.calls:
+            self._tasks.start(self._run_call(connection, call))
+        if request.is_shedding:
+            self._shedding_until = now + 2 * HEARTBEAT_INTERVAL_S
+        if request.has_late_receipts:
+            self.late_receipts_reported_at = now
+        if request.outcome_counts:
+            self._outcomes.counts.update(request.outcome_counts)
+
+    async def _run_call(self, connection: _Connection, call: Call) -> None:
+        try:
+            if not connection.is_peer and call.procedure != messages.PLACEMENT_PROCEDURE:
+                raise PermissionError(f"{call.procedure} requires the node token")
+            argument_type, function = self._procedures[call.procedure]
+            result = function(msgspec.msgpack.decode(call.argument, type=argument_type))
+            if inspect.isawaitable(result):
+                result = await result
+            reply = Reply(call.call_id, msgspec.Raw(messages.encode_message(result)))
+        except Exception as error:
+            self._tasks.record_failure("run_call", error, procedure=call.procedure)
+            reply = Reply(call.call_id, msgspec.Raw(messages.encode_message(None)), repr(error))
+        connection.response.replies.append(reply)
+        connection.has_output.set()

@@ -1,0 +1,1 @@
+"""Which ranches this node serves, and the coordinator that places them."""

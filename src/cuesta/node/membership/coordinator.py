@@ -1,0 +1,163 @@
+"""Measures the load of each ranch, and keeps the placement table complete and balanced.
+
+The live node with the lowest address does this. Each write names the version that it replaces, so two nodes
+that both take that role cannot undo each other's changes unseen.
+"""
+
+import asyncio
+import time
+
+import msgspec
+from msgspec import Struct
+
+from cuesta.node.membership.balancing import Load, Move, assign_cell, place_ranches, select_move
+from cuesta.node.membership.ownership import Ownership
+from cuesta.node.ranches.registry import Ranches
+from cuesta.service.logs import logger
+from cuesta.service.membership.peers import Peers
+from cuesta.service.membership.placement import CellPlacement, Placement
+from cuesta.service.overload import SILENCE_TIMEOUT_S
+from cuesta.service.runtime.loop_monitor import LoopMonitor
+from cuesta.storage.connection.database import Database
+from cuesta.storage.connection.nodes import fetch_placement, replace_placement
+
+LOAD_PROCEDURE = "build_load_report"
+UPDATE_INTERVAL_S = 0.5  # At most one cell moves in each interval.
+_MEASUREMENT_INTERVAL_S = 2.0
+_RATE_TIME_CONSTANT_S = 300.0  # Every collar reports within this time, which also gives the first estimate.
+_RETURN_TIMEOUT_S = 60.0  # A node that returns within this time, as after a restart, finds no cell moved.
+
+
+class RanchCounts(Struct, frozen=True, array_like=True, gc=False):
+    webhook_count: int  # This counts the webhooks since the previous report.
+    collar_count: int
+    pending_count: int
+
+
+class LoadReport(Struct, frozen=True):
+    duration_s: float
+    # After an overload or a pause, this is true and the counts do not show the normal load.
+    was_disturbed: bool
+    ranches: dict[str, RanchCounts]
+
+
+class Coordinator:
+    def __init__(
+        self,
+        database: Database,
+        ownership: Ownership,
+        ranches: Ranches,
+        peers: Peers,
+        loop_monitor: LoopMonitor,
+    ) -> None:
+        self._database = database
+        self._ownership = ownership
+        self._ranches = ranches
+        self._peers = peers
+        self._loop_monitor = loop_monitor
+        self._cell_ids: dict[str, str] = {}
+        self._loads: dict[str, Load] = {}
+        self._unconfirmed_reports: list[LoadReport] = []
+        self._prepared_move: Move | None = None
+        self._live_addresses: set[str] = set()
+        self._reported_at = self._measured_at = time.monotonic()
+        self._frozen_until = 0.0
+        self._write_lock = asyncio.Lock()
+
+    async def load_placement(self) -> None:
+        if stored := await fetch_placement(self._database, self._peers.placement.version):
+            version, cells = stored
+            self._peers.adopt_placement(
+                Placement(version, msgspec.json.decode(cells, type=dict[str, CellPlacement]))
+            )
+
+    async def set_cells(self, cell_ids: dict[str, str]) -> None:
+        """Unite ranches that were found to share a gateway, without waiting for the coordinating node."""
+        self._cell_ids = cell_ids
+        async with self._write_lock:
+            await self._write_cells(self._place_ranches(list(cell_ids)))
+
+    def build_load_report(self) -> LoadReport:
+        previous_report_at = self._reported_at
+        self._reported_at = time.monotonic()
+        counts = {}
+        for ranch in self._ranches.list_owned():
+            if not ranch.is_stale:
+                reconciler = ranch.reconciler
+                counts[ranch.ranch_id] = RanchCounts(
+                    ranch.webhook_count, reconciler.collar_count, reconciler.pending_count
+                )
+            ranch.webhook_count = 0
+        was_disturbed = self._loop_monitor.disturbed_at >= previous_report_at
+        return LoadReport(self._reported_at - previous_report_at, was_disturbed, counts)
+
+    async def update_placement(self) -> None:
+        """A cell moves in two steps: its next owner first becomes its standby, and so loads it."""
+        now = time.monotonic()
+        own_address = self._ownership.own_address
+        live_addresses = {own_address, *self._peers.get_live_addresses()}
+        if self._live_addresses - live_addresses:
+            self._frozen_until = now + _RETURN_TIMEOUT_S
+            self._prepared_move = None
+        self._live_addresses = live_addresses
+        if own_address != min(live_addresses):
+            self._prepared_move = None
+            return
+        if now > self._measured_at + _MEASUREMENT_INTERVAL_S:
+            self._measured_at = now
+            await self._measure_loads()
+        elif self._prepared_move is None:
+            return
+        async with self._write_lock:
+            cells = self._place_ranches(self._ownership.list_ranch_ids())
+            if completed := self._prepared_move:
+                cells = assign_cell(
+                    cells, completed.cell_id, owner=completed.target, standby=completed.source
+                )
+            self._prepared_move = move = None
+            if now > self._frozen_until and (
+                move := select_move(Placement(cells=cells), self._loads, live_addresses)
+            ):
+                cells = assign_cell(cells, move.cell_id, owner=move.source, standby=move.target)
+            if await self._write_cells(cells):
+                self._prepared_move = move
+                if completed:
+                    logger.info("cell_moved", **completed._asdict())
+
+    def _place_ranches(self, ranch_ids: list[str]) -> dict[str, CellPlacement]:
+        # A node that is still starting gets its share of new ranches too.
+        addresses = [self._ownership.own_address, *self._peers.connections]
+        return place_ranches(self._peers.placement, ranch_ids, self._cell_ids, addresses)
+
+    async def _write_cells(self, cells: dict[str, CellPlacement]) -> bool:
+        """Return False if another node has changed the table meanwhile."""
+        placement = self._peers.placement
+        if cells == placement.cells:
+            return True
+        version = await replace_placement(self._database, placement.version, msgspec.json.encode(cells))
+        if version is None:
+            await self.load_placement()
+            return False
+        self._peers.adopt_placement(Placement(version, cells))
+        return True
+
+    async def _measure_loads(self) -> None:
+        """An overload is detected with a delay, so a report counts once the next is normal too."""
+        replies = await self._peers.call_reachable(LOAD_PROCEDURE, None, LoadReport, SILENCE_TIMEOUT_S)
+        reports = [self.build_load_report(), *replies.values()]
+        for report in reports:
+            for ranch_id, counts in report.ranches.items():
+                load = self._loads.setdefault(ranch_id, Load())
+                added_rate = (counts.collar_count - load.collar_count) / _RATE_TIME_CONSTANT_S
+                load.webhook_rate = max(0.0, load.webhook_rate + added_rate)
+                load.collar_count = counts.collar_count
+                load.pending_count = counts.pending_count
+        if any(report.was_disturbed for report in reports):
+            self._unconfirmed_reports = []
+            return
+        for report in self._unconfirmed_reports:
+            weight = min(report.duration_s / _RATE_TIME_CONSTANT_S, 1.0)
+            for ranch_id, counts in report.ranches.items():
+                load = self._loads[ranch_id]
+                load.webhook_rate += weight * (counts.webhook_count / report.duration_s - load.webhook_rate)
+        self._unconfirmed_reports = reports

@@ -1,0 +1,464 @@
+"""Assembles one backend node, and takes it into and out of the cluster.
+
+A node opens its port only after it has loaded its ranches, so it never answers from an empty state. It hands
+its ranches to its peers before it closes the port, so a restart fails no request.
+"""
+
+import asyncio
+import time
+import zlib
+from contextlib import suppress
+from math import inf, nan
+
+from cuesta.api.load_balancers import STAMP_PROCEDURE, LoadBalancers, Stamp
+from cuesta.domain.clock import Clock
+from cuesta.integrations.dialect import Dialect
+from cuesta.node.commits import contact_writes, periodic_writes
+from cuesta.node.commits.first_contacts import FirstContacts
+from cuesta.node.commits.late_reports import LateReports
+from cuesta.node.commits.receipts import Receipts
+from cuesta.node.delivery.downlinks import QueueWriters
+from cuesta.node.delivery.groups import GroupRunner
+from cuesta.node.delivery.network_server import NetworkServer
+from cuesta.node.gateways import leases, links, measurements, senders
+from cuesta.node.gateways.counter_reads import OVERDUE_READ_INTERVAL_S, CounterReads
+from cuesta.node.gateways.followed_logs import FollowedLogs
+from cuesta.node.inbound import InboundConnections
+from cuesta.node.membership import coordinator
+from cuesta.node.membership.dependencies import DATABASE, PROBE_INTERVAL_S, Dependencies
+from cuesta.node.membership.ownership import Ownership
+from cuesta.node.observability.gauges import StateCollector, WebhookCollector
+from cuesta.node.observability.metrics import Metrics
+from cuesta.node.observability.ranch_health import HEALTH_INTERVAL_S, RanchHealthMonitor
+from cuesta.node.ranches import clock_corrections
+from cuesta.node.ranches.escapes import ESCAPE_POLL_INTERVAL_S, poll_escapes
+from cuesta.node.ranches.foreign_versions import FOREIGN_VERSION_INTERVAL_S, check_foreign_versions
+from cuesta.node.ranches.owner_view import RANCH_VIEW_PROCEDURE, SURVEY_PROCEDURE, OwnerView, RanchQuery
+from cuesta.node.ranches.registry import POLL_INTERVAL_S, STANDBY_LOAD_TIME_S, LoadedRanch, Ranches
+from cuesta.node.runtime.store_monitor import STORE_CHECK_INTERVAL_S, StoreMonitor
+from cuesta.node.webhooks.admission import Admission
+from cuesta.node.webhooks.directory import LOOKUP_PROCEDURE, Directory
+from cuesta.node.webhooks.forwarding import WebhookRouter
+from cuesta.node.webhooks.ingestion import Ingestion
+from cuesta.node.workers.admission import ApiAdmission
+from cuesta.service.connections.messages import PLACEMENT_PROCEDURE, Hints, NodeAddress, NodeStatus
+from cuesta.service.connections.outbound import ConnectionSettings, build_unavailable_error
+from cuesta.service.logs import ThrottledWarning, logger
+from cuesta.service.membership.peers import Peers
+from cuesta.service.overload import (
+    DELIVERY_POOL_SIZE,
+    HEARTBEAT_INTERVAL_S,
+    LOOKUP_TIMEOUT_S,
+    SILENCE_TIMEOUT_S,
+    TICK_INTERVAL_S,
+)
+from cuesta.service.runtime.clock import MEASUREMENT_INTERVAL_S, VerifiedClock
+from cuesta.service.runtime.loop_monitor import LoopMonitor
+from cuesta.service.runtime.tasks import BackgroundTasks
+from cuesta.service.settings import AcceptedTokens, NodeSettings
+from cuesta.service.webhooks.endpoint import WebhookEndpoint
+from cuesta.service.webhooks.outcomes import OutcomeCounts
+from cuesta.service.webhooks.priorities import Classifier
+from cuesta.service.webhooks.webhook import Webhook
+from cuesta.storage.connection.database import Database
+from cuesta.storage.connection.nodes import (
+    list_nodes,
+    register_node,
+    remove_node,
+    terminate_abandoned_sessions,
+)
+from cuesta.storage.connection.replication import count_streaming_standbys
+from cuesta.storage.errors import StoreUnavailableError
+from cuesta.storage.maintenance.schema import list_migration_ids
+
+REGISTRATION_INTERVAL_S = 5.0
+REGISTRATION_LIFETIME_S = 3600.0  # A failed node is listed as down for this long, and is then forgotten.
+STANDBY_POLL_INTERVAL_S = 5.0
+STARTUP_RETRY_INTERVAL_S = 0.2
+SHUTDOWN_WRITE_TIMEOUT_S = 2.0
+# A node of another schema version does not answer this path, so nothing is forwarded to it.
+PEER_PATH = f"/internal/schema-{zlib.crc32(' '.join(list_migration_ids()).encode()):08x}/peer"
+_CONNECT_PROCEDURE = "connect_peer"
+_USED_RANCHES_PROCEDURE = "list_recently_used"
+
+
+class Node:
+    """Construction performs no I/O, and raises ValueError for an invalid setting."""
+
+    def __init__(self, settings: NodeSettings, clock: Clock) -> None:
+        self.settings = settings
+        # Every decision uses the verified clock. Estimates and gauges read `clock` itself.
+        self.clock = VerifiedClock(clock)
+        self.is_serving = False
+        self.metrics = metrics = Metrics()
+        self._is_registered = self._is_draining = self._has_clock_fault = False
+        self.database = database = Database(settings.database_url, DELIVERY_POOL_SIZE)
+        self.tasks = tasks = BackgroundTasks(metrics.registry)
+        self.network_server = NetworkServer(settings, tasks, metrics)
+        self.dependencies = Dependencies(tasks)
+        self._store_monitor = StoreMonitor(database, settings, metrics)
+        self._ownership = ownership = Ownership(settings.node_address)
+        self._hints = Hints()
+        self._classifier = Classifier()
+        outcomes = OutcomeCounts()
+        self.ranches = ranches = Ranches(
+            settings,
+            database,
+            ownership,
+            tasks,
+            self._hints,
+            self._handle_ranch_change,
+            clock,
+        )
+        tls_context = settings.tls.create_client_context() if settings.tls else None
+        peer_settings = ConnectionSettings(
+            PEER_PATH, settings.node_token, tls_context, settings.tls_server_name
+        )
+        self.peers = peers = Peers(peer_settings, self, outcomes, tasks)
+        self.load_balancers = LoadBalancers(settings.load_balancer_urls, peers)
+        self._directory = Directory(database, ranches, peers, tasks)
+        self._admission = Admission(self._handle_batch, outcomes, settings.batch_interval_s)
+        self.connections = InboundConnections(
+            self._admission, outcomes, tasks, self.get_status, self.record_status
+        )
+        self._loop_monitor = LoopMonitor(
+            self._admission.queue, self.connections.is_shedding, self._recover_from_pause
+        )
+        self.get_latest_pause = self._loop_monitor.get_latest_pause
+        self.live_view = OwnerView(ownership, ranches, peers, self.get_status, self._loop_monitor, clock)
+        self._coordinator = coordinator.Coordinator(database, ownership, ranches, peers, self._loop_monitor)
+        self._writes = periodic_writes.PeriodicWrites(
+            database, ranches, tasks, self._loop_monitor, self.clock
+        )
+        self._clock_corrections = clock_corrections.ClockCorrections(database, ranches, clock, self.clock)
+        first_contacts = FirstContacts(database, ranches, tasks)
+        self._contact_writes = contact_writes.ContactWrites(
+            database, ranches, first_contacts, self._loop_monitor
+        )
+        late_reports = LateReports(database, settings.fleet_key, self.clock, tasks)
+        receipts = Receipts(
+            database, settings.fleet_key, tasks, metrics, settings.batch_interval_s, self._contact_writes
+        )
+        self._leases = leases.AirtimeLeases(database, ranches, tasks, self.clock)
+        self._followed_logs = FollowedLogs(settings.delivery, ranches, self.network_server, tasks, self.clock)
+        self._links = links.GatewayLinks(database, ranches, self._coordinator, self.clock)
+        self.queue_writers: QueueWriters = QueueWriters(
+            self.network_server,
+            self._leases,
+            first_contacts,
+            self.clock,
+            tasks,
+            metrics,
+        )
+        self._group_runner = GroupRunner(
+            database, ranches, self.queue_writers, self.network_server.multicast, self.clock, tasks
+        )
+        ingestion = Ingestion(
+            ranches,
+            receipts,
+            self.queue_writers,
+            self._group_runner,
+            CounterReads(settings.delivery, ranches, self.network_server, tasks, self.clock),
+            self._loop_monitor,
+            self.clock,
+        )
+        self._counter_reads = ingestion.counter_reads
+        self.api_admission = ApiAdmission(
+            lambda: max(
+                self.connections.late_receipts_reported_at,
+                min(ingestion.deadlines.late_commit_at, self._loop_monitor.overloaded_at),
+            ),
+            lambda: self._loop_monitor.overloaded_at,
+        )
+        self._router = WebhookRouter(
+            ownership, ranches, ingestion, self._directory, late_reports, peers, outcomes, self._hints
+        )
+        self.webhook_tokens = AcceptedTokens(settings.webhook_token, settings.webhook_token_alternate)
+        self.webhook_endpoint = WebhookEndpoint(
+            Dialect(settings.delivery.network_server),
+            self.webhook_tokens,
+            self._classifier,
+            self._admission.add_webhook,
+            outcomes,
+        )
+        self._add_procedures()
+        self._health_monitor = RanchHealthMonitor(database, ranches, self.clock)
+        metrics.registry.register(self._health_monitor)
+        metrics.registry.register(WebhookCollector(outcomes, self.connections))
+        metrics.registry.register(
+            StateCollector(database, ranches, peers, self._loop_monitor, clock, self.clock)
+        )
+
+    def _add_procedures(self) -> None:
+        add_procedure = self.connections.add_procedure
+        add_procedure(PLACEMENT_PROCEDURE, None, lambda _: self.peers.placement)
+        add_procedure(coordinator.LOAD_PROCEDURE, None, lambda _: self._coordinator.build_load_report())
+        add_procedure(
+            _CONNECT_PROCEDURE, NodeAddress, lambda address: self.peers.add_address(address).connect_now()
+        )
+        add_procedure(_USED_RANCHES_PROCEDURE, float, self.ranches.list_recently_used)
+        add_procedure(STAMP_PROCEDURE, Stamp, self.load_balancers.is_stamp_verified)
+        add_procedure(LOOKUP_PROCEDURE, list[str], self._directory.find_in_memory)
+        add_procedure(RANCH_VIEW_PROCEDURE, RanchQuery, self.live_view.build_ranch_view)
+        add_procedure(SURVEY_PROCEDURE, str, self.live_view.build_survey)
+
+    @property
+    def _is_impaired(self) -> bool:
+        return self._has_clock_fault or bool(self.dependencies.missing_names)
+
+    def get_status(self) -> NodeStatus:
+        ranch_count, collar_count = self.ranches.owned_counts
+        return NodeStatus(
+            address=self.settings.node_address,
+            is_serving=self.is_serving and not self._is_impaired,
+            ranch_count=ranch_count,
+            collar_count=collar_count,
+            has_clock_skew=self.clock.detect_skew(),
+            placement_version=self.peers.placement.version,
+            peer_addresses=list(self.peers.connections),
+            reachable_dependencies=self.dependencies.list_reachable(),
+            database_round_trip_s=self.dependencies.database_round_trip_s,
+            takeover_ages_s=self.ranches.get_takeover_ages(),
+            has_database_clock_stepped=self.clock.has_database_clock_stepped(),
+        )
+
+    def update_owners(self) -> None:
+        own_address = self.settings.node_address
+        addresses = self.peers.get_live_addresses()
+        if self._is_draining or self._is_impaired:
+            addresses = addresses or [own_address]
+        elif self.is_serving:
+            addresses.append(own_address)
+        else:  # Peers that are starting too are not live yet. Counting them avoids loading their ranches.
+            addresses = [own_address, *self.peers.connections]
+        self.ranches.set_placement(self.peers.placement, addresses)
+        self.connections.send_status()
+
+    def record_status(self, status: NodeStatus) -> None:
+        if status.address != self.settings.node_address:  # An ingress can know this node by two addresses.
+            self.clock.record_peer_report(
+                status.address, status.has_clock_skew, status.has_database_clock_stepped
+            )
+            self.dependencies.record_peer_status(status)
+            self.ranches.record_takeovers(status.takeover_ages_s)
+
+    def record_hints(self, hints: Hints) -> None:
+        self._classifier.update_pending(hints.is_pending)
+
+    def reroute_webhook(self, webhook: Webhook) -> None:
+        """`forwarding` sends the webhook to the next owner."""
+        webhook.respond(build_unavailable_error("it is no longer live"))
+
+    async def prepare(self) -> None:
+        """Migrate the database and load this node's ranches, retrying while the database is unavailable."""
+        self.tasks.start_periodic(self._run_tick, TICK_INTERVAL_S)
+        self.load_balancers.start_probes(self.tasks)
+        warning = ThrottledWarning("waiting_for_store")
+        while True:
+            try:
+                await self._store_monitor.open_store()
+                await self.clock.measure_skew(self.database)
+                await self._exchange_registrations()
+                await self._coordinator.load_placement()
+                self.update_owners()
+                await self._links.load_cells()
+                await self._leases.renew_reserve()
+                await self.ranches.poll_store()
+                if self.ranches.is_store_available:
+                    await self.peers.connect_now()
+                    return
+            except StoreUnavailableError as error:
+                warning.log(reason=str(error))
+            await asyncio.sleep(STARTUP_RETRY_INTERVAL_S)
+
+    async def join_cluster(self) -> None:
+        """Call once the port is open."""
+        self._loop_monitor.forget_pause()
+        self.is_serving = True
+        self.update_owners()
+        for function, interval_s in [
+            (self._send_heartbeats, HEARTBEAT_INTERVAL_S),
+            (self._update_placement, coordinator.UPDATE_INTERVAL_S),
+            (self._poll_store, POLL_INTERVAL_S),
+            (self._poll_escapes, ESCAPE_POLL_INTERVAL_S),
+            (self._measure_clock_skew, MEASUREMENT_INTERVAL_S),
+            (self._clock_corrections.rewind_ranches, clock_corrections.CHECK_INTERVAL_S),
+            (self._compare_dependencies, HEARTBEAT_INTERVAL_S),
+            (self._terminate_abandoned_sessions, PROBE_INTERVAL_S),
+            (self._renew_registration, REGISTRATION_INTERVAL_S),
+            (self._check_foreign_versions, FOREIGN_VERSION_INTERVAL_S),
+            (self._store_monitor.check_store, STORE_CHECK_INTERVAL_S),
+            (self._poll_standbys, STANDBY_POLL_INTERVAL_S),
+            (self._contact_writes.write_due_contacts, contact_writes.WRITE_INTERVAL_S),
+            (self._contact_writes.retain_contacts, contact_writes.WRITE_INTERVAL_S),
+            (self._writes.write_rollout_events, periodic_writes.ROLLOUT_INTERVAL_S),
+            (self._writes.write_condition_events, periodic_writes.CONDITION_INTERVAL_S),
+            (self._health_monitor.check_next_ranch, HEALTH_INTERVAL_S),
+            (self._leases.report_airtime, leases.REPORT_INTERVAL_S),
+            (self._counter_reads.read_overdue_devices, OVERDUE_READ_INTERVAL_S),
+            (self._look_up_senders, senders.LOOKUP_INTERVAL_S),
+            (self._measure_airtime, measurements.MEASUREMENT_INTERVAL_S),
+            (self._followed_logs.update_streams, measurements.MEASUREMENT_INTERVAL_S),
+            (self._links.write_new_links, links.NEW_LINK_INTERVAL_S),
+            (self._links.poll_store, links.POLL_INTERVAL_S),
+        ]:
+            self.tasks.start_periodic(function, interval_s)
+        await self._renew_registration()
+        await self.peers.connect_now()
+        await self.peers.call_reachable(
+            _CONNECT_PROCEDURE, self.settings.node_address, object, SILENCE_TIMEOUT_S
+        )
+        logger.info("node_started", address=self.settings.node_address)
+        if not self.settings.network_server_url and not self.settings.network_server_urls:
+            logger.warning("delivery_disabled", reason="CUESTA_NETWORK_SERVER_URL is not set")
+
+    async def leave_cluster(self) -> None:
+        """Hand over all ranches. Until its port closes, this node forwards the webhooks that it receives."""
+        logger.info("node_draining")
+        with suppress(StoreUnavailableError, TimeoutError):
+            # The successors load these contacts, and so recognise copies of uplinks that were handled here.
+            await asyncio.wait_for(self._contact_writes.write_contacts(), SHUTDOWN_WRITE_TIMEOUT_S)
+        self.is_serving = False
+        self._is_draining = True
+        self.update_owners()
+
+    async def aclose(self) -> None:
+        await self.tasks.aclose()
+        with suppress(StoreUnavailableError, TimeoutError):
+            async with asyncio.timeout(SHUTDOWN_WRITE_TIMEOUT_S):
+                await self._contact_writes.write_contacts()
+                await self._links.write_contacts(min_interval_s=0.0)
+                await self._leases.release_leases()
+                if self._is_registered:
+                    await remove_node(self.database, self.settings.node_address)
+        await self.database.close()
+        await self.tasks.aclose()  # A change notification may have started a load.
+        await self.network_server.aclose()
+
+    def _handle_batch(self, batch: list[Webhook]) -> None:
+        self._router.handle_batch(batch)
+
+    async def _run_tick(self) -> None:
+        self._loop_monitor.record_tick()
+        self._admission.adjust_pace(self._loop_monitor.is_overloaded)
+        self.peers.check_connections()
+        self.ranches.may_be_isolated = self.dependencies.is_unreachable(DATABASE) and not all(
+            each.status for each in self.peers.connections.values()
+        )
+        if self._hints.is_pending or self._hints.ranch_ids:
+            hints = Hints(self._hints.is_pending, self._hints.ranch_ids)
+            self._hints.is_pending = {}
+            self._hints.ranch_ids = {}
+            self.record_hints(hints)
+            self.connections.send_hints(hints)
+
+    async def _send_heartbeats(self) -> None:
+        self.connections.send_status()
+
+    async def _update_placement(self) -> None:
+        if self.is_serving and not self._is_impaired and self.ranches.is_store_available:
+            await self._coordinator.update_placement()
+
+    def _recover_from_pause(self, pause_s: float) -> None:
+        if self.ranches.list_all():  # A starting node can stall before the database is migrated.
+            self.ranches.recover_from_pause(self._list_used_ranches(pause_s))
+
+    async def _list_used_ranches(self, pause_s: float) -> list[str]:
+        """List the ranches whose webhooks a peer may have handled during a pause of this node."""
+        replies = await self.peers.call_reachable(
+            _USED_RANCHES_PROCEDURE, pause_s + LOOKUP_TIMEOUT_S, list[str], LOOKUP_TIMEOUT_S
+        )
+        if replies.keys() != self.peers.connections.keys():
+            return self._ownership.list_ranch_ids()
+        return [ranch_id for ranch_ids in replies.values() for ranch_id in ranch_ids]
+
+    async def _poll_store(self) -> None:
+        await self.ranches.poll_store(STANDBY_LOAD_TIME_S)
+        statuses = self.peers.get_statuses().values()
+        if not self.ranches.is_store_available and statuses and not any(statuses):
+            self.ranches.invalidate_all()  # Nothing answers, so this node is probably the partitioned one.
+
+    async def _measure_clock_skew(self) -> None:
+        """Hand this node's ranches to its peers for as long as it does not know the time."""
+        with suppress(StoreUnavailableError):
+            await self.clock.measure_skew(self.database)
+        fault = self.clock.find_fault()
+        if bool(fault) != self._has_clock_fault:
+            self._has_clock_fault = bool(fault)
+            self.update_owners()
+            if fault:
+                logger.error("clock_skew", reason=fault)
+            else:
+                logger.info("clock_valid")
+
+    async def _compare_dependencies(self) -> None:
+        """Hand this node's ranches to its peers for as long as only they can serve them."""
+        if not self.peers.connections:
+            return
+        dependencies = self.dependencies
+        dependencies.start_probe(DATABASE, self._probe_database)
+        self.network_server.add_probes(self._ownership.list_ranch_ids())
+        for name, probe in self.network_server.probes.items():
+            dependencies.start_probe(name, probe.is_reachable)
+        previous_names = set(dependencies.missing_names)
+        dependencies.compare_with_peers()
+        if dependencies.missing_names != previous_names:
+            self.update_owners()
+            for name in dependencies.missing_names - previous_names:
+                logger.error("dependency_unreachable", dependency=name)
+            if not dependencies.missing_names:
+                logger.info("ranches_reclaimed")
+
+    async def _probe_database(self) -> bool:
+        """A slow link fails too. Unlike a slow disk or a busy pool, it delays both a commit and a read."""
+        started_at = time.monotonic()
+        can_commit = await self.database.can_commit()
+        low_s, high_s = self.clock.offset_bounds_s
+        read_time_s = high_s - low_s if self.ranches.is_store_available else inf
+        self.dependencies.database_round_trip_s = min(time.monotonic() - started_at, read_time_s)
+        return can_commit and (self._loop_monitor.is_busy or not self.dependencies.has_slow_database_link())
+
+    async def _terminate_abandoned_sessions(self) -> None:
+        if self.peers.connections:
+            with suppress(StoreUnavailableError):
+                await terminate_abandoned_sessions(self.database)
+
+    def _handle_ranch_change(self, ranch: LoadedRanch) -> None:
+        self.queue_writers.start_removals(ranch)
+        self._group_runner.start_timer(ranch)
+
+    async def _poll_escapes(self) -> None:
+        await poll_escapes(self.database, self.ranches, self.clock)
+
+    async def _check_foreign_versions(self) -> None:
+        await check_foreign_versions(self.database, self.ranches, self.clock)
+
+    async def _look_up_senders(self) -> None:
+        await senders.look_up_senders(self.settings.delivery, self.ranches, self.network_server)
+
+    async def _measure_airtime(self) -> None:
+        await measurements.measure_airtime(
+            self.settings.delivery, self.database, self.ranches, self.network_server, self.clock
+        )
+
+    async def _poll_standbys(self) -> None:
+        standby_count = None
+        with suppress(StoreUnavailableError):
+            standby_count = await count_streaming_standbys(self.database)
+        self.metrics.streaming_standbys.set(nan if standby_count is None else standby_count)
+
+    async def _renew_registration(self) -> None:
+        with suppress(StoreUnavailableError):
+            await self._exchange_registrations()
+
+    async def _exchange_registrations(self) -> None:
+        """Register this node, and connect to the other registered nodes."""
+        await register_node(self.database, self.settings.node_address)
+        self._is_registered = True
+        addresses = [
+            address
+            for address, age_s in (await list_nodes(self.database)).items()
+            if age_s < REGISTRATION_LIFETIME_S and address != self.settings.node_address
+        ]
+        self.peers.set_addresses(addresses)
+        self._group_runner.set_nodes(self.settings.node_address, addresses)

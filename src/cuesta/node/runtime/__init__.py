@@ -1,0 +1,1 @@
+"""Batching, garbage collection, and supervision of the node's database."""

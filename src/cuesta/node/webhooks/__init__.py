@@ -1,0 +1,1 @@
+"""The stages of a webhook inside a node: admission, forwarding and ingestion."""

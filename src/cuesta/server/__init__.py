@@ -1,1 +1,0 @@
-"""One backend node: public API, webhooks, ranch ownership and metrics."""

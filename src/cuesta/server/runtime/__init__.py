@@ -1,1 +1,0 @@
-"""Tasks, batching and supervision of the node's event loop."""

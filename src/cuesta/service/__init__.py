@@ -1,0 +1,1 @@
+"""What the API, the node and the ingress share."""

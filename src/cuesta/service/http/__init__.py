@@ -1,0 +1,1 @@
+"""Raw ASGI helpers and listening sockets."""

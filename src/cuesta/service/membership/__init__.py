@@ -1,0 +1,1 @@
+"""Which nodes are live, and the table of each ranch's owner and standby."""

@@ -1,0 +1,1 @@
+"""Background tasks, the clock, and supervision of the event loop."""

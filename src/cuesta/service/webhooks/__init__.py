@@ -1,0 +1,1 @@
+"""A webhook from its route to the queue of its node."""

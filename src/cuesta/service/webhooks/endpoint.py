@@ -1,0 +1,99 @@
+"""The webhook route of an ingress and of a node: `POST /v1/webhooks/{dialect}[/{ranch_id}]`."""
+
+import asyncio
+import time
+from collections.abc import Callable, Mapping
+from functools import partial
+from http import HTTPStatus
+
+from starlette.types import Receive, Scope, Send
+
+from cuesta.integrations.dialect import Dialect, load_adapter
+from cuesta.integrations.errors import WebhookError
+from cuesta.service.http.asgi import HttpError, build_size_error, read_body, send_no_content, send_problem
+from cuesta.service.overload import WEBHOOK_BUDGET_S
+from cuesta.service.settings import AcceptedTokens
+from cuesta.service.webhooks.outcomes import OutcomeCounts
+from cuesta.service.webhooks.priorities import Classifier, ReportedReceipts
+from cuesta.service.webhooks.webhook import Webhook
+
+WEBHOOK_PREFIX = "/v1/webhooks/"
+MAX_WEBHOOK_BYTES = 128 * 1024  # An uplink takes about 1.5 KB, and 0.5 KB more for each gateway.
+
+_Respond = Callable[[HttpError | None], None]
+
+
+class WebhookEndpoint:
+    """Counts in `outcomes` only the webhooks that it does not pass to `submit_webhook`."""
+
+    def __init__(
+        self,
+        dialect: Dialect,
+        tokens: AcceptedTokens,
+        classifier: Classifier,
+        submit_webhook: Callable[[Webhook], None],
+        outcomes: OutcomeCounts,
+    ) -> None:
+        self._dialect = dialect
+        self._ranch_prefix = f"{WEBHOOK_PREFIX}{dialect}/"
+        self._parse_webhook = load_adapter(dialect).parse_webhook
+        self.tokens = tokens
+        self._classifier = classifier
+        self._submit_webhook = submit_webhook
+        self._outcomes = outcomes
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        """Serve a webhook that is sent straight to a node."""
+        path = scope["path"]
+        headers = dict(scope["headers"])
+        if error := self.check_head(scope["method"].encode(), path, headers):
+            return await send_problem(send, error)
+        try:
+            body = await read_body(receive, MAX_WEBHOOK_BYTES, WEBHOOK_BUDGET_S)
+        except HttpError as refusal:
+            return await send_problem(send, self._outcomes.count_refusal(refusal))
+        response: asyncio.Future[HttpError | None] = asyncio.Future()
+        self.submit_body(path, scope["query_string"], headers, body, response.set_result)
+        error = await asyncio.shield(response)
+        return await (send_problem(send, error) if error else send_no_content(send))
+
+    def check_head(self, method: bytes, path: str, headers: Mapping[bytes, bytes]) -> HttpError | None:
+        if method != b"POST":
+            error = HttpError(HTTPStatus.METHOD_NOT_ALLOWED, "method_not_allowed", "a webhook is a POST")
+        elif headers.get(b"authorization", b"") not in self.tokens:
+            detail = "expected `Authorization: Bearer WEBHOOK_TOKEN`"
+            error = HttpError(HTTPStatus.UNAUTHORIZED, "unauthorized", detail)
+        elif not f"{path}/".startswith(self._ranch_prefix):
+            expected_path = WEBHOOK_PREFIX + self._dialect
+            detail = f"CUESTA_NETWORK_SERVER is {self._dialect}, so the webhook path is {expected_path}"
+            error = HttpError(HTTPStatus.NOT_FOUND, "not_found", detail)
+        else:
+            return None
+        return self._outcomes.count_refusal(error)
+
+    def submit_body(
+        self, path: str, query: bytes, headers: Mapping[bytes, bytes], body: bytes, respond: _Respond
+    ) -> None:
+        """Call `respond` once, now or later, for a request that has passed `check_head`."""
+        if len(body) > MAX_WEBHOOK_BYTES:
+            return respond(self._outcomes.count_refusal(build_size_error(MAX_WEBHOOK_BYTES)))
+        try:
+            event = self._parse_webhook(body, headers.get(b"content-type", b""), query)
+        except WebhookError as error:
+            refusal = HttpError(HTTPStatus.BAD_REQUEST, "malformed", str(error))
+            return respond(self._outcomes.count_refusal(refusal))
+        if event is None:
+            self._outcomes.counts["ignored"] += 1
+            return respond(None)
+        priority, receipts = self._classifier.classify_event(event)
+        if receipts:
+            respond = partial(self._record_receipts, event.dev_eui, receipts, respond)
+        ranch_id = path[len(self._ranch_prefix) :]
+        return self._submit_webhook(Webhook(ranch_id, event, priority, respond, time.monotonic()))
+
+    def _record_receipts(
+        self, dev_eui: str, receipts: ReportedReceipts, respond: _Respond, error: HttpError | None
+    ) -> None:
+        if error is None:
+            self._classifier.record_receipts(dev_eui, receipts)
+        respond(error)

@@ -1,0 +1,96 @@
+"""Decides a webhook's priority without asking a node.
+
+What it remembers of the collars is a cache. A missing entry makes a receipt count as new and a copy as an
+original, and no entry ever decides the response to a webhook that a node has room for.
+"""
+
+import mmap
+from functools import lru_cache
+
+from cuesta.lorawan.events import NetworkEvent, Uplink
+from cuesta.protocol.bits import DecodeError
+from cuesta.protocol.fragment import PORT
+from cuesta.protocol.report import Containment, Receipt, decode_report, peek_short_report
+from cuesta.service.webhooks.webhook import Priority
+
+_COLLAR_SLOT_COUNT = 2**22  # With a million collars, a ninth are displaced by another collar.
+_UPLINK_SLOT_COUNT = 2**16  # The copies of an uplink arrive within milliseconds of each other.
+_HASH_BYTES = 8
+# Reading a member from its enum class costs as much as a function call.
+_COPY, _IDLE, _DELIVERY, _DURABLE = Priority
+_ESCAPED = Containment.ESCAPED
+
+ReportedReceipts = tuple[Receipt | None, ...]
+
+
+def _create_shared_hashes(slot_count: int) -> memoryview:
+    """Return an array of hashes, in memory that forked processes share."""
+    return memoryview(mmap.mmap(-1, slot_count * _HASH_BYTES)).cast("q")
+
+
+def _compute_fingerprint(collar_hash: int) -> int:
+    """Return a byte that is never 0."""
+    return collar_hash % 255 + 1
+
+
+@lru_cache(maxsize=256)
+def _inspect_report(payload: bytes) -> tuple[int, int, ReportedReceipts]:
+    """Return the report's containment, its transfer state, and its receipts if any has a tag."""
+    try:
+        report = decode_report(payload)
+    except DecodeError:
+        return 0, 0, ()
+    active, stored, progress = report.active, report.stored, report.progress
+    confirmed = active.receipt if active else None
+    has_tag = (confirmed and confirmed.version and confirmed.tag) or (
+        stored and stored.version and stored.tag
+    )
+    receipts = (confirmed, stored, *report.earlier_stored) if has_tag else ()
+    return active.containment if active else 0, progress.state if progress else 0, receipts
+
+
+class Classifier:
+    """Processes that are forked after its construction share what they learn.
+
+    The hash of a DevEUI selects the collar's slot in each table, and collars can displace each other.
+    """
+
+    def __init__(self) -> None:
+        self._accepted_receipts = _create_shared_hashes(_COLLAR_SLOT_COUNT)
+        # Every uplink reads this table, so it has only one byte of each hash, and stays in the CPU's cache.
+        self._pending_collars = mmap.mmap(-1, _COLLAR_SLOT_COUNT)
+        self._latest_uplinks = _create_shared_hashes(_UPLINK_SLOT_COUNT)
+
+    def classify_event(self, event: NetworkEvent) -> tuple[Priority, ReportedReceipts]:
+        """Return the priority, and any receipts to pass to `record_receipts` if the webhook succeeds."""
+        if not isinstance(event, Uplink):
+            return _DELIVERY, ()
+        collar_hash = hash(event.dev_eui)
+        collar_slot = collar_hash % _COLLAR_SLOT_COUNT
+        if event.port != PORT:
+            containment = transfer_state = 0
+        elif states := peek_short_report(event.payload):
+            containment, transfer_state = states
+        else:
+            containment, transfer_state, receipts = _inspect_report(event.payload)
+            if receipts and self._accepted_receipts[collar_slot] != collar_hash ^ hash(receipts):
+                return _DURABLE, receipts
+        if containment == _ESCAPED:
+            return _DURABLE, ()
+        uplink_slot = collar_hash % _UPLINK_SLOT_COUNT
+        uplink_hash = collar_hash ^ event.frame_counter
+        if self._latest_uplinks[uplink_slot] == uplink_hash:
+            return _COPY, ()
+        self._latest_uplinks[uplink_slot] = uplink_hash
+        if transfer_state or self._pending_collars[collar_slot] == _compute_fingerprint(collar_hash):
+            return _DELIVERY, ()
+        return _IDLE, ()
+
+    def record_receipts(self, dev_eui: str, receipts: ReportedReceipts) -> None:
+        self._accepted_receipts[hash(dev_eui) % _COLLAR_SLOT_COUNT] = hash(dev_eui) ^ hash(receipts)
+
+    def update_pending(self, is_pending_by_collar: dict[str, bool]) -> None:
+        for dev_eui, is_pending in is_pending_by_collar.items():
+            collar_hash = hash(dev_eui)
+            fingerprint = _compute_fingerprint(collar_hash) if is_pending else 0
+            self._pending_collars[collar_hash % _COLLAR_SLOT_COUNT] = fingerprint

@@ -1,0 +1,31 @@
+"""A parsed webhook on its way to the owner of its ranch."""
+
+from collections.abc import Callable
+from enum import IntEnum
+
+from msgspec import Struct
+
+from cuesta.lorawan.events import NetworkEvent
+from cuesta.service.http.asgi import HttpError
+
+
+class Priority(IntEnum):
+    """Under overload, webhooks are shed in this order."""
+
+    COPY = 0  # This is another gateway's copy of an uplink.
+    IDLE = 1  # This is a report that yields only a position.
+    DELIVERY = 2  # This is a report that could get a fragment, or an event of a downlink.
+    DURABLE = 3  # This is a report with a new receipt or an escape.
+
+
+class Webhook(Struct, gc=False):
+    """`respond` must be called once, with the error to answer with, or with None for 204."""
+
+    ranch_id: str  # The id comes from the URL, so it may be empty or wrong.
+    event: NetworkEvent
+    priority: Priority
+    respond: Callable[[HttpError | None], None]
+    arrived_at: float  # This is the arrival time at this process, on its monotonic clock.
+    is_forwarded: bool = False  # If this is true, a peer sent the webhook, so it must be handled here.
+    return_credit: Callable[[], None] = lambda: None  # This is called when the webhook leaves a node's queue.
+    send_count: int = 0

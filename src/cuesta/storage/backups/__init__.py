@@ -1,0 +1,1 @@
+"""Backup files: writing them, and restoring a database from them."""

@@ -1,0 +1,1 @@
+"""The latest uplink of each collar."""

@@ -1,0 +1,1 @@
+"""Reads that span ranches: summaries, search, the event stream and forecasts."""

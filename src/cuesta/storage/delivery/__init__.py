@@ -1,0 +1,1 @@
+"""What a ranch's owner loads and commits: desired state, receipts, groups and rollouts."""

@@ -1,0 +1,138 @@
+"""Detects completed edits, overdue collars and ready herds, and appends their events exactly once.
+
+A rollout is open from when its edit becomes due until each of its collars has confirmed the edit or no longer
+needs it. It remembers one unconfirmed collar, and looks for another only when that one has changed, so a
+check costs one row lookup per open rollout.
+"""
+
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from itertools import accumulate
+from math import inf
+
+from asyncpg import Record
+
+from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database, set_plan_reuse
+from cuesta.storage.errors import PreemptedError
+from cuesta.storage.operations.repairs import find_slow_clocks, record_wrong_clocks
+from cuesta.storage.progress.edit_progress import fetch_assignment_groups
+from cuesta.storage.progress.ready_herds import MAY_BE_READY, find_ready_herds
+from cuesta.storage.ranches.event_log import NewEvent, append_events
+from cuesta.storage.ranches.transactions import RanchSnapshot, lock_ranch
+
+# These bound how long one transaction holds a ranch's lock to about 10 ms, unless a single edit is larger.
+BATCH_SIZE = 50
+BATCH_COLLAR_COUNT = 1000
+RECHECK_INTERVAL_S = 300  # While a collar lacks a scheduled version, in case its clock is slow.
+
+# `recheck_at` is NULL until the first check after a version has become due.
+_NEEDS_CHECK = """
+    recheck_at IS NULL OR least(r.due_at, recheck_at) <= now OR (
+        SELECT revision = awaited_revision AND confirmed_version < awaited_version
+        FROM collars WHERE dev_eui = awaited_dev_eui
+    ) IS NOT TRUE
+"""
+
+# An immediate edit has a scheduled version too, if a collar returns to it at the end of a pen.
+_SELECT_ROLLOUTS = f"""
+    SELECT edit_id, due_at, EXISTS (
+        SELECT FROM versions v WHERE v.edit_id = r.edit_id AND v.activate_at IS NOT NULL OFFSET 0
+    ) AS is_scheduled, fence = '' AS is_removal, collar_count
+    FROM rollouts r JOIN edits USING (ranch_id, edit_id), CAST($2 AS float8) AS now
+    WHERE ranch_id = $1 AND edit_id <> ALL ($4) AND ({_NEEDS_CHECK}) ORDER BY due_at LIMIT $3
+"""
+
+
+async def list_ranches_to_check(database: Database, times: Mapping[str, float]) -> list[str]:
+    """Select, from the present time of each ranch by id, the ranches for which `check_rollouts` has work."""
+    rows = await database.poll(
+        f"""
+        SELECT ranch_id FROM unnest($1::text[], $2::float8[]) AS t (ranch_id, now)
+        JOIN ranches USING (ranch_id)
+        WHERE next_due_at <= now
+            OR EXISTS (SELECT FROM herds h WHERE h.ranch_id = t.ranch_id AND {MAY_BE_READY})
+            OR EXISTS (SELECT FROM rollouts r WHERE r.ranch_id = t.ranch_id AND ({_NEEDS_CHECK}))
+        """,
+        list(times),
+        list(times.values()),
+    )
+    return [row["ranch_id"] for row in rows]
+
+
+async def check_rollouts(database: Database, ranch_id: str, now: float) -> None:
+    """Activate the ranch's due moves, and append its events. Its owner calls this every few seconds."""
+    checked_edit_ids: set[str] = set()  # A collar that is ahead of its due version keeps needing a check.
+    has_more = True
+    with suppress(PreemptedError):
+        while has_more:
+            has_more = await _check_batch(database, ranch_id, now, checked_edit_ids)
+
+
+async def _check_batch(database: Database, ranch_id: str, now: float, checked_edit_ids: set[str]) -> bool:
+    """Extend `checked_edit_ids`, and return whether rollouts remain for another batch."""
+    async with database.write(BULK_TIMEOUT_S, reuses_plans=True, priority="preemptible") as connection:
+        # Unlike `lock_ranch`, this neither waits for a long import nor makes the nodes load the ranch.
+        row = await connection.fetchrow(
+            """
+            SELECT greatest(plan_time, $2), next_due_at <= $2 FROM ranches
+            WHERE ranch_id = $1 FOR NO KEY UPDATE SKIP LOCKED
+            """,
+            ranch_id,
+            now,
+        )
+        if row is None:
+            return False
+        plan_time, has_due_moves = row
+        if has_due_moves:
+            await set_plan_reuse(connection, False)  # A reissue can have any number of collars.
+            await lock_ranch(connection, ranch_id, now)
+        ranch = RanchSnapshot(connection, ranch_id, now, plan_time)
+        candidates = await connection.fetch(_SELECT_ROLLOUTS, ranch_id, now, BATCH_SIZE, checked_edit_ids)
+        totals = list(accumulate(each["collar_count"] for each in candidates))
+        rows = candidates[: max(bisect_right(totals, BATCH_COLLAR_COUNT), 1)]
+        checked_edit_ids.update(each["edit_id"] for each in rows)
+        events = await _update_rollouts(ranch, rows)
+        if any(each["is_scheduled"] for each in rows) and (versions := await find_slow_clocks(ranch)):
+            await set_plan_reuse(connection, False)
+            await record_wrong_clocks(await lock_ranch(connection, ranch_id, now), versions)
+        await append_events(connection, events + await find_ready_herds(ranch))
+    return len(rows) < len(candidates)
+
+
+async def _update_rollouts(ranch: RanchSnapshot, rows: Sequence[Record]) -> list[NewEvent]:
+    connection, ranch_id, now = ranch.connection, ranch.ranch_id, ranch.now
+    groups = defaultdict(list)
+    for group in await fetch_assignment_groups(ranch, [row["edit_id"] for row in rows], with_dev_euis=True):
+        groups[group.edit_id].append(group)
+    events, closed_ids, updates = [], [], []
+    for edit_id, due_at, is_scheduled, is_removal, *_ in rows:
+        states = {group.state for group in groups[edit_id]}
+        waiting = [group for group in groups[edit_id] if group.state not in ("confirmed", "superseded")]
+        if not waiting:
+            closed_ids.append(edit_id)
+            is_complete = states == {"confirmed"}
+            events.append(
+                NewEvent(ranch_id, "edit_complete" if is_complete else "edit_superseded", now, None, edit_id)
+            )
+            continue
+        if is_overdue := due_at is not None and due_at <= now:
+            dev_euis = sorted(dev_eui for group in waiting if group.is_due for dev_eui in group.dev_euis)
+            details = {"is_removal": is_removal}
+            events += [NewEvent(ranch_id, "collar_overdue", now, each, edit_id, details) for each in dev_euis]
+        awaited = max(waiting, key=lambda group: group.state == "unreachable")
+        recheck_at = now + RECHECK_INTERVAL_S if is_scheduled else inf
+        updates.append(
+            (edit_id, None if is_overdue else due_at, recheck_at, awaited.dev_euis[0], awaited.version)
+        )
+    await connection.execute("DELETE FROM rollouts WHERE edit_id = ANY ($1)", closed_ids)
+    await connection.executemany(
+        """
+        UPDATE rollouts SET (due_at, recheck_at, awaited_dev_eui, awaited_version) = ($2, $3, $4, $5),
+            awaited_revision = (SELECT revision FROM collars WHERE dev_eui = $4)
+        WHERE edit_id = $1
+        """,
+        updates,
+    )
+    return events

@@ -1,1 +1,0 @@
-"""Edits, with their progress, rollouts and proofs."""

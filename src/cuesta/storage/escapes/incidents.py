@@ -1,0 +1,168 @@
+"""The periods in which an animal was not known to be contained."""
+
+from collections.abc import Collection, Mapping, Sequence
+from typing import Literal, NamedTuple
+
+from cuesta.domain.report_order import is_delayed_walk
+from cuesta.domain.status import SILENCE_S
+from cuesta.protocol.records import ContainmentReport
+from cuesta.protocol.report import Containment
+from cuesta.storage.collars.collar_states import REPORTED_CONTAINMENT
+from cuesta.storage.connection.database import Connection
+from cuesta.storage.escapes.escapes import record_lost_returns
+from cuesta.storage.escapes.recording_gaps import SELECT_GAPS
+
+IncidentKind = Literal["escaped", "unfenced", "silent", "unrecorded", "unknown_fence"]
+
+_IS_UNFENCED = f"{REPORTED_CONTAINMENT} IN ({Containment.NO_FENCE}, {Containment.NOT_ENTERED})"
+# This is true for a row of `contacts` whose unfenced period has started or ended.
+HAS_UNFENCED_CHANGE = f"({_IS_UNFENCED}) = (unfenced_since IS NULL)"
+_NO_DETAILS = "NULL, NULL, NULL, NULL, false"  # These are the fields of `Incident` from `version` on.
+# A collar can have reported during a recording gap. $4 is the current time less `SILENCE_S`.
+_IS_UNPROVEN_SILENCE = f"""(kind = 'silent' AND (
+    SELECT least(periods.ended_at, $4 + {SILENCE_S}) - periods.started_at - sum(
+        least(g.ended_at, periods.ended_at, $4 + {SILENCE_S}) - greatest(g.started_at, periods.started_at)
+    ) <= {SILENCE_S}
+    FROM gaps g WHERE g.started_at < periods.ended_at AND g.ended_at > periods.started_at
+) IS TRUE)"""
+
+# This selects the time by which the collar `c` enforced no fence that a restore has lost. A handover keeps
+# such a fence open, and continues through a version without a handover that repeats the lost active fence.
+# A collar without capabilities runs protocol 1, which has no handovers and reports no closed fences.
+_SELECT_KNOWN_AT = """
+    SELECT greatest(coalesce(min(received_at), 'Infinity'), coalesce(least(
+        (SELECT min(reported_at) FROM settled_versions WHERE dev_eui = c.dev_eui AND version > version_floor),
+        min(received_at) FILTER (WHERE NOT has_handover AND NOT EXISTS (
+            SELECT FROM contacts WHERE dev_eui = c.dev_eui AND capabilities NOTNULL
+        ))
+    ), 'Infinity')) AS known_at
+    FROM receipts WHERE dev_eui = c.dev_eui AND version > version_floor AND kind = 'confirmed'
+"""
+
+_UPDATE_UNFENCED_PERIODS = f"""
+    WITH changed AS (
+        UPDATE contacts SET unfenced_since = CASE WHEN {_IS_UNFENCED} THEN seen_at END
+        WHERE dev_eui = ANY ($1) AND {HAS_UNFENCED_CHANGE}
+        RETURNING *, CASE WHEN position_at = seen_at AND longitude NOTNULL THEN ARRAY[longitude, latitude] END
+            AS position
+    ), ended AS (
+        UPDATE incidents i SET ended_at = seen_at, end_position = c.position, end_containment = containment
+        FROM changed c
+        WHERE i.dev_eui = c.dev_eui AND ended_at = 'Infinity' AND kind = 'unfenced'
+    )
+    INSERT INTO incidents (dev_eui, kind, started_at, version, position)
+    SELECT dev_eui, 'unfenced', seen_at, reported_version, position FROM changed WHERE unfenced_since NOTNULL
+"""
+
+# A period that is derived from the contacts starts when its first webhook arrives, or is missing entirely.
+_RECORD_DELAYED_PERIODS = """
+    WITH uncovered AS (
+        SELECT DISTINCT ON (dev_eui, version) * FROM json_populate_recordset(NULL::incidents, $1) r
+        WHERE NOT EXISTS (
+            SELECT FROM incidents WHERE dev_eui = r.dev_eui AND kind = 'unfenced'
+                AND r.started_at BETWEEN started_at AND ended_at
+        ) AND NOT EXISTS (  -- Such a time is from a slow clock.
+            SELECT FROM find_assignment(r.dev_eui, r.version) v
+            WHERE r.started_at < greatest(v.assigned_at, v.activate_at)
+        ) ORDER BY dev_eui, version, started_at
+    ), extended AS (
+        UPDATE incidents i
+        SET (started_at, position, is_uncertain) = (r.started_at, coalesce(r.position, i.position), true)
+        FROM uncovered r
+        WHERE i.incident_id = (
+            SELECT incident_id FROM incidents WHERE (dev_eui, version) = (r.dev_eui, r.version)
+                AND kind = 'unfenced' AND ended_at > r.started_at ORDER BY started_at LIMIT 1
+        ) RETURNING i.dev_eui, i.version
+    )
+    INSERT INTO incidents (dev_eui, kind, started_at, ended_at, version, position, is_uncertain)
+    SELECT dev_eui, 'unfenced', started_at, greatest(started_at, seen_at), version, position, true
+    FROM uncovered JOIN contacts USING (dev_eui) WHERE (dev_eui, version) NOT IN (TABLE extended)
+"""
+
+
+class Incident(NamedTuple):
+    dev_eui: str
+    kind: IncidentKind
+    started_at: float
+    ended_at: float  # This is infinite while the incident lasts.
+    version: int | None
+    position: list[int] | None
+    end_position: list[int] | None
+    end_containment: int | None
+    is_uncertain: bool
+
+
+async def update_unfenced_periods(connection: Connection, dev_euis: Collection[str]) -> None:
+    """Make the unfenced periods of `dev_euis` agree with their contacts."""
+    await connection.execute(_UPDATE_UNFENCED_PERIODS, dev_euis)
+
+
+async def record_delayed_unfenced_periods(
+    connection: Connection, reports: Mapping[str, Sequence[ContainmentReport]]
+) -> None:
+    """Make an unfenced period cover each delayed `NOT_ENTERED` report. The keys are DevEUIs."""
+    rows = [
+        {
+            "dev_eui": dev_eui,
+            "started_at": each.reported_at,
+            "version": each.version,
+            "position": each.position,
+        }
+        for dev_eui in reports
+        for each in filter(is_delayed_walk, reports[dev_eui])
+    ]
+    if rows:
+        await connection.execute(_RECORD_DELAYED_PERIODS, rows)
+
+
+async def record_lost_period(connection: Connection, started_at: float) -> None:
+    """Record that a restore has lost what happened since `started_at`. Set `version_floor` first."""
+    await record_lost_returns(connection, started_at)
+    await connection.execute(
+        """
+        WITH restore AS (INSERT INTO restores SELECT $1, version_floor FROM installation),
+            watermarks AS (DELETE FROM recording_watermarks)
+        INSERT INTO incidents (dev_eui, kind, started_at, ended_at)
+        SELECT dev_eui, 'unrecorded', $1, date_part('epoch', clock_timestamp())
+        FROM collars WHERE retired_at IS NULL
+        """,
+        started_at,
+    )
+
+
+async def fetch_incidents(
+    connection: Connection,
+    ranch_id: str,
+    dev_euis: Collection[str],
+    start: float,
+    end: float,
+    now: float,
+    limit: int,
+) -> list[Incident]:
+    """Return up to `limit` incidents that overlap `start` to `end`, a silence that still lasts included."""
+    rows = await connection.fetch(
+        f"""
+        WITH gaps AS MATERIALIZED (SELECT started_at, ended_at FROM ({SELECT_GAPS}) AS g WHERE ranch_id = $6)
+        SELECT * FROM (
+            SELECT {", ".join(Incident._fields)} FROM incidents WHERE ended_at >= $2
+            UNION ALL
+            SELECT dev_eui, 'silent', coalesce(seen_at, registered_at), 'Infinity', {_NO_DETAILS}
+            FROM collars LEFT JOIN contacts USING (dev_eui) WHERE coalesce(seen_at, registered_at) < $4
+            UNION ALL
+            SELECT dev_eui, 'unrecorded', started_at, ended_at, {_NO_DETAILS}
+            FROM gaps, unnest($1::text[]) AS dev_eui WHERE ended_at >= $2
+            UNION ALL
+            SELECT dev_eui, 'unknown_fence', min(lost_since), known_at, {_NO_DETAILS}
+            FROM collars c, restores, LATERAL ({_SELECT_KNOWN_AT}) AS known
+            WHERE known_at > greatest(lost_since, $2) GROUP BY dev_eui, known_at
+        ) AS periods WHERE dev_eui = ANY ($1) AND started_at <= $3 AND NOT {_IS_UNPROVEN_SILENCE}
+        ORDER BY started_at, dev_eui, kind LIMIT $5
+        """,
+        dev_euis,
+        start,
+        end,
+        now - SILENCE_S,
+        limit,
+        ranch_id,
+    )
+    return [Incident(*row) for row in rows]

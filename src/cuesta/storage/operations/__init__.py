@@ -1,0 +1,1 @@
+"""Saves the operations on plans and herds that `cuesta.domain` decides on."""

@@ -1,0 +1,74 @@
+"""Issues versions whose handovers follow what collars hold. Tags cover a handover, so it never changes."""
+
+from collections.abc import Collection
+
+from cuesta.domain.handovers import Handover, choose_handovers, covers_holding
+from cuesta.domain.holdings import Holdings
+from cuesta.domain.issuing import MISSED_MOVE_LIMIT, Issue, issue_versions
+from cuesta.domain.state import PlanState
+from cuesta.protocol.fence import Fence
+from cuesta.storage.connection.threads import compute_in_transaction
+from cuesta.storage.plans.versions import fetch_version_fences
+from cuesta.storage.ranches.transactions import LockedRanch
+from cuesta.storage.risks.holdings import fetch_holdings
+
+
+async def prepare_issue(ranch: LockedRanch, before: PlanState, after: PlanState) -> Issue:
+    """Issue versions. A collar shares those of a herd that it joins only if they give it its handover."""
+    issue = issue_versions(before, after, ranch.version_floor)
+    adopted = {route.dev_euis: route.versions[: MISSED_MOVE_LIMIT + 1] for route in issue.adopted_routes}
+    fences = await fetch_version_fences(ranch, set[int]().union(*adopted.values()))
+    holdings = await fetch_holdings(ranch, set[str]().union(*adopted))
+    unserved_dev_euis: set[str] = set()
+    for dev_euis, versions in adopted.items():
+        for holding, members in holdings.group_collars(dev_euis).items():
+            if not all(covers_holding(fences[version], holding) for version in versions if version in fences):
+                unserved_dev_euis |= members
+    return (
+        issue_versions(before, after, ranch.version_floor, unserved_dev_euis) if unserved_dev_euis else issue
+    )
+
+
+async def fetch_affected_holdings(ranch: LockedRanch, issue: Issue) -> Holdings:
+    """Return the holdings of the collars whose versions change. Call this before writing `issue`."""
+    return await fetch_holdings(
+        ranch, [dev_eui for each in issue.cohorts for dev_eui in each.changed_dev_euis]
+    )
+
+
+async def write_handovers(
+    ranch: LockedRanch, issue: Issue, new_versions: Collection[int], holdings: Holdings
+) -> dict[int, Fence]:
+    """Complete `new_versions`, which this transaction has inserted, and return their previous fences."""
+    usual_predecessors: dict[int, int] = {}
+    needed_versions: set[int] = set()
+    for route in issue.routes:
+        for index, version in enumerate(route.versions):
+            if version in new_versions:
+                predecessor = issue.predecessors.get(version)
+                usual_predecessors[version] = predecessor.version if predecessor else 0
+                needed_versions.update(route.versions[max(index - MISSED_MOVE_LIMIT - 1, 0) : index + 1])
+                needed_versions.add(route.origin_version)
+    if not usual_predecessors:
+        return {}
+    versions = await fetch_version_fences(ranch, needed_versions)
+    handovers = await compute_in_transaction(
+        ranch.connection, choose_handovers, versions, usual_predecessors, issue.routes, holdings
+    )
+    await ranch.connection.executemany(
+        """
+        WITH inserted AS (
+            INSERT INTO predecessor_sets SELECT $1, $2, $4 WHERE $4::bytea[] IS NOT NULL RETURNING set_id
+        )
+        UPDATE versions SET (previous_fence, predecessor_set_id, is_correction) = ($3, (TABLE inserted), $5)
+        WHERE ranch_id = $1 AND version = $2
+        """,
+        [(ranch.ranch_id, version, *_encode_handover(handover)) for version, handover in handovers.items()],
+    )
+    return {version: each.previous_fence for version, each in handovers.items() if each.previous_fence}
+
+
+def _encode_handover(handover: Handover) -> tuple[bytes | None, list[bytes] | None, bool]:
+    previous_fence = handover.previous_fence.to_bytes() if handover.previous_fence else None
+    predecessors = [fence.to_bytes() for fence in handover.predecessors]
+    return previous_fence, None if predecessors == [previous_fence] else predecessors, handover.is_correction

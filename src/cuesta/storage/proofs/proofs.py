@@ -1,0 +1,258 @@
+"""Reads the assignments, receipts and incidents that a proof of arrival states."""
+
+import math
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from functools import cache
+from typing import NamedTuple
+
+from cuesta.domain.handovers import Handover
+from cuesta.domain.history import Interval, Period, Span
+from cuesta.storage.connection.batches import iterate_batches
+from cuesta.storage.connection.threads import compute_in_transaction
+from cuesta.storage.escapes.incidents import Incident
+from cuesta.storage.plans.edit_records import Edit, fetch_edit, fetch_edits
+from cuesta.storage.plans.versions import fetch_version_fences
+from cuesta.storage.progress.edit_progress import fetch_assignment_groups
+from cuesta.storage.proofs.history import fetch_periods
+from cuesta.storage.proofs.intervals import (
+    CollarHistory,
+    check_entry_count,
+    fetch_histories,
+    load_intervals,
+)
+from cuesta.storage.proofs.proof_incidents import fetch_period_incidents
+from cuesta.storage.ranches.transactions import RanchSnapshot
+
+_SELECT_RECEIPTS = """
+    SELECT ARRAY(
+        SELECT (kind, encode(tag, 'hex'), received_at, gateway_ids, has_handover, previous_fingerprint)
+        FROM receipts
+        WHERE dev_eui = a.dev_eui AND version = a.version ORDER BY received_at, kind DESC
+    ), (
+        SELECT CASE WHEN ranch_id = $1 THEN received_at END FROM receipts
+        WHERE dev_eui = a.dev_eui AND version > a.version AND kind = 'confirmed' ORDER BY version LIMIT 1
+    ) FROM unnest($2::text[], $3::integer[]) WITH ORDINALITY AS a (dev_eui, version, index) ORDER BY index
+"""
+
+# A collar whose clock is ahead can activate the versions $2 before their time $3. It then confirms one of
+# them, or confirms a later version before that version's own time.
+_SELECT_FIRST_CONFIRMATION = """
+    SELECT min(first_received_at) FROM (
+        SELECT DISTINCT version, activate_at FROM versions
+        WHERE ranch_id = $1 AND version >= ($2::integer[])[1]
+            AND (version = ANY ($2) OR (assigned_at <= $3::float8 AND activate_at NOTNULL))
+    ) v, LATERAL (
+        SELECT min(received_at) AS first_received_at FROM receipts
+        WHERE ranch_id = $1 AND version = v.version AND kind = 'confirmed'
+    ) r WHERE version = ANY ($2) OR first_received_at < activate_at
+"""
+
+_HAS_EDIT = """(
+    dev_eui = ANY ($2)
+    OR build_retired_cohort_id(dev_eui) IN (SELECT cohort_id FROM versions WHERE edit_id = $3)
+)"""
+
+
+class _Entry(NamedTuple):
+    period: Period
+    interval: Interval
+    possible_span: Span | None
+
+
+class ReceiptEvidence(NamedTuple):
+    kind: str
+    tag: str
+    received_at: float
+    gateway_ids: list[str]
+    has_handover: bool
+    # This is set if the tag covers only one fingerprint of the version's set of predecessors.
+    previous_fingerprint: int | None
+
+
+@dataclass(slots=True)
+class AssignmentEvidence:
+    period: Period
+    interval: Interval
+    possible_span: Span | None  # The collar can have enforced the version during this part of the period.
+    receipts: list[ReceiptEvidence]
+    replaced_at: float | None
+    handover: Handover
+
+
+@dataclass(frozen=True, slots=True)
+class Evidence:
+    periods: list[Period]
+    edits: list[Edit]
+    assignments: list[AssignmentEvidence]
+    incidents: list[tuple[Period, Incident]]
+
+
+async def fetch_period_evidence(
+    ranch: RanchSnapshot, periods: Sequence[Period], start: float, end: float
+) -> Evidence:
+    """Return what was due, stored, cancelled or possibly enforced in `periods` from `start` to `end`."""
+    periods = [each for each in periods if each.started_at <= end and each.ended_at > start]
+    end_times = {each.dev_eui: end for each in periods}
+    all_periods = await fetch_periods(ranch, "dev_eui = ANY ($2)", list(end_times))
+    histories = await fetch_histories(ranch, all_periods, start, end_times)
+    known_versions = {
+        version for each in histories.values() for version in (*each.activation_times, *each.stored_times)
+    }
+    lookup = await load_intervals(ranch, periods, known_versions, start, end)
+    entries: list[_Entry] = []
+    select_scheduled = cache(
+        lambda memberships: {
+            version
+            for version, each in lookup.get_intervals(memberships).items()
+            if each.was_due(start, end) or each.was_cancelled(start, min(end, memberships[-1].ended_at))
+        }
+    )
+
+    def select_entries() -> None:
+        for period in periods:
+            first, last = max(start, period.started_at), min(end, period.ended_at)
+            history = histories[period.dev_eui]
+            spans = history.list_possible_spans(period, end)
+            versions = {version for version, time in history.stored_times.items() if first <= time <= last}
+            versions.update(
+                version for version, span in spans.items() if span.start <= last and span.end > first
+            )
+            versions.update(select_scheduled(period.memberships))
+            entries.extend(
+                _list_entries(period, versions, lookup.get_intervals(period.memberships), history, spans)
+            )
+            check_entry_count(len(entries))
+
+    await compute_in_transaction(ranch.connection, select_entries)
+    edits = await fetch_edits(ranch, {each.interval.edit_id for each in entries})
+    return Evidence(
+        periods,
+        sorted(edits.values(), key=lambda edit: (edit.version, edit.is_copy)),
+        await _add_receipts(ranch, entries),
+        await fetch_period_incidents(ranch, dict.fromkeys(periods, Span(start, end))),
+    )
+
+
+async def fetch_edit_evidence(ranch: RanchSnapshot, edit_id: str) -> Evidence:
+    """Return an edit's versions in each period in which they were due or possibly enforced.
+
+    Any other version that has a receipt, or counts for the edit's progress, is stated in its last period.
+    """
+    edit = await fetch_edit(ranch, edit_id)
+    now = ranch.plan_time
+    query = "SELECT ARRAY(SELECT DISTINCT version FROM versions WHERE edit_id = $1 ORDER BY 1)"
+    edit_versions = await ranch.connection.fetchval(query, edit_id)
+    required_versions = await _fetch_required_versions(ranch, edit_id, edit_versions)
+    periods = await fetch_periods(ranch, _HAS_EDIT, list(required_versions), edit_id)
+    intervals = await _fetch_edit_intervals(ranch, periods, edit_id, edit_versions)
+    start = await ranch.connection.fetchval(
+        _SELECT_FIRST_CONFIRMATION, ranch.ranch_id, edit_versions, edit.activate_at
+    )
+    start = min(start or now, now)
+    end_times: defaultdict[str, float] = defaultdict(float)
+    for period, own_intervals in intervals.items():
+        for interval in own_intervals.values():
+            start = min(start, interval.due_from)
+            end_times[period.dev_eui] = max(end_times[period.dev_eui], min(interval.due_from, now))
+    histories = await fetch_histories(ranch, periods, math.nextafter(start, 0), end_times)
+    entries: list[_Entry] = []
+    incident_spans: dict[Period, Span] = {}
+
+    def select_entries() -> None:
+        for period, own_intervals in reversed(intervals.items()):
+            history = histories[period.dev_eui]
+            spans = history.list_possible_spans(period, now)
+            versions = spans.keys() & edit_versions | required_versions[period.dev_eui] & own_intervals.keys()
+            versions.update(version for version, each in own_intervals.items() if each.was_due(0, now))
+            for entry in reversed(_list_entries(period, versions, own_intervals, history, spans)):
+                required_versions[period.dev_eui].discard(entry.interval.version)
+                entries.append(entry._replace(interval=entry.interval._replace(edit_id=edit_id)))
+                if span := entry.possible_span:
+                    known = incident_spans.get(period, span)
+                    incident_spans[period] = Span(min(known.start, span.start), max(known.end, span.end))
+            check_entry_count(len(entries))
+        entries.reverse()
+
+    await compute_in_transaction(ranch.connection, select_entries)
+    return Evidence(
+        list(dict.fromkeys(each.period for each in entries)),
+        [edit],
+        await _add_receipts(ranch, entries),
+        await fetch_period_incidents(ranch, incident_spans),
+    )
+
+
+async def _fetch_required_versions(
+    ranch: RanchSnapshot, edit_id: str, edit_versions: Sequence[int]
+) -> defaultdict[str, set[int]]:
+    """Return each collar's version that counts for the edit's progress, and those that have a receipt."""
+    versions = defaultdict(set)
+    for group in await fetch_assignment_groups(ranch, [edit_id], with_dev_euis=True):
+        for dev_eui in group.dev_euis:
+            versions[dev_eui].add(group.version)
+    query = "SELECT dev_eui, version FROM receipts WHERE ranch_id = $1 AND version = ANY ($2)"
+    for dev_eui, version in await ranch.connection.fetch(query, ranch.ranch_id, edit_versions):
+        versions[dev_eui].add(version)
+    return versions
+
+
+async def _fetch_edit_intervals(
+    ranch: RanchSnapshot, periods: Sequence[Period], edit_id: str, edit_versions: Sequence[int]
+) -> dict[Period, dict[int, Interval]]:
+    """Return the intervals of `edit_versions` in each period since its collar was assigned the edit.
+
+    A copy of an edit shares its versions. So these continue in a copy, but a copy has no earlier periods.
+    """
+    lookup = await load_intervals(ranch, periods, edit_versions)
+    assigned_dev_euis = set()
+    result = {}
+    for period in periods:
+        intervals = lookup.list_with_releases(period)
+        intervals = {version: intervals[version] for version in edit_versions if version in intervals}
+        if any(each.edit_id == edit_id for each in intervals.values()):
+            assigned_dev_euis.add(period.dev_eui)
+        if period.dev_eui in assigned_dev_euis:
+            result[period] = intervals
+    return result
+
+
+def _list_entries(
+    period: Period,
+    versions: set[int],
+    own_intervals: Mapping[int, Interval],
+    history: CollarHistory,
+    possible_spans: Mapping[int, Span],
+) -> list[_Entry]:
+    """Return those of `versions` that were assigned in `period`, or before it and are then never due."""
+    entries = []
+    for version in sorted(versions):
+        if interval := own_intervals.get(version):
+            entries.append(_Entry(period, interval, possible_spans.get(version)))
+        elif (interval := history.intervals.get(version)) and interval.assigned_at < period.ended_at:
+            entries.append(_Entry(period, interval._replace(due_from=math.inf), possible_spans.get(version)))
+    return entries
+
+
+async def _add_receipts(ranch: RanchSnapshot, entries: Sequence[_Entry]) -> list[AssignmentEvidence]:
+    dev_euis, versions = (
+        [each.period.dev_eui for each in entries],
+        [each.interval.version for each in entries],
+    )
+    rows = await ranch.connection.fetch(_SELECT_RECEIPTS, ranch.ranch_id, dev_euis, versions)
+    fences = await fetch_version_fences(ranch, set(versions))
+    return [
+        AssignmentEvidence(
+            *entry,
+            [
+                each
+                for each in map(ReceiptEvidence._make, receipts)
+                if each.received_at <= entry.period.reassigned_at
+            ],
+            replaced_at,
+            fences[entry.interval.version].handover,
+        )
+        async for batch in iterate_batches(list(zip(entries, rows, strict=True)))
+        for entry, (receipts, replaced_at) in batch
+    ]

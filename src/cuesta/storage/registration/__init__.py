@@ -1,0 +1,1 @@
+"""The life cycle of collars: registration, keys, replacement, transfer and retirement."""

@@ -1,0 +1,94 @@
+"""Checks and records the keys that a request gives to collars."""
+
+from collections.abc import Sequence
+
+from cuesta.domain.collar_keys import KeyConsent, is_placeholder_key
+from cuesta.storage.connection.batches import iterate_batches
+from cuesta.storage.connection.database import Connection
+from cuesta.storage.errors import ConflictError, ForbiddenError, InvalidInputError
+from cuesta.storage.operations.collar_rows import Registration
+from cuesta.storage.people.access_log import NewEntry, append_entries
+from cuesta.storage.ranches.transactions import LockedRanch
+
+_MAX_LISTED_COLLAR_COUNT = 10
+
+
+async def admit_keys(
+    ranch: LockedRanch, author: str, registrations: Sequence[Registration], consent: KeyConsent
+) -> None:
+    """Call this before the rows are written. An active collar may always keep its key."""
+    dev_euis = {each.dev_eui for each in registrations}
+    rows = await ranch.connection.fetch(
+        """SELECT dev_eui, key, retired_at FROM collars
+        WHERE ranch_id = $1 AND (key IS NOT NULL OR dev_eui = ANY ($2))""",
+        ranch.ranch_id,
+        dev_euis,
+    )
+    stored_keys = {row["dev_eui"]: row["key"] for row in rows}
+    new_keys = {
+        each.dev_eui: each.key
+        for each in registrations
+        if each.key and each.key != stored_keys.get(each.dev_eui)
+    }
+    # A collar that was registered under a mistyped DevEUI is retired, and its key is then free again.
+    holders = {
+        key: dev_eui for dev_eui, key, retired_at in rows if not retired_at and dev_eui not in new_keys
+    }
+    returning_keys = {
+        dev_eui: key for dev_eui, key, retired_at in rows if key and retired_at and dev_eui in dev_euis
+    }
+    async for batch in iterate_batches(list((returning_keys | new_keys).items())):
+        for dev_eui, key in batch:
+            _check_new_key(dev_eui, key, holders.setdefault(key, dev_eui))
+    if changed_dev_euis := sorted(stored_keys.keys() & new_keys.keys()):
+        _check_consent(changed_dev_euis[0], consent)
+        entries = [
+            NewEntry(ranch.ranch_id, author, "key_changed", dev_eui, {}) for dev_eui in changed_dev_euis
+        ]
+        await append_entries(ranch.connection, entries)
+
+
+async def admit_transferred_key(new_ranch: LockedRanch, dev_eui: str) -> None:
+    holder = await new_ranch.connection.fetchval(
+        """SELECT dev_eui FROM collars
+        WHERE ranch_id = $1 AND retired_at IS NULL AND key = (SELECT key FROM collars WHERE dev_eui = $2)""",
+        new_ranch.ranch_id,
+        dev_eui,
+    )
+    _check_sole_holder(dev_eui, holder or dev_eui)
+
+
+async def describe_shared_keys(connection: Connection) -> list[str]:
+    """Return a problem for each key of several active collars. It names all ranches, and no key."""
+    rows = await connection.fetch(
+        """SELECT count(*), (array_agg(format('%s (%s)', dev_eui, ranch_id) ORDER BY dev_eui))[:$1]
+        FROM collars WHERE key IS NOT NULL AND retired_at IS NULL
+        GROUP BY key HAVING count(*) > 1 ORDER BY min(dev_eui)""",
+        _MAX_LISTED_COLLAR_COUNT,
+    )
+    return [f"{count} collars share one key, among them {', '.join(names)}" for count, names in rows]
+
+
+def _check_new_key(dev_eui: str, key: bytes, first_holder: str) -> None:
+    if is_placeholder_key(key):
+        message = f"the key of collar {dev_eui} is a placeholder, which anyone can guess"
+        raise InvalidInputError(message, "placeholder_key", dev_eui=dev_eui)
+    _check_sole_holder(dev_eui, first_holder)
+
+
+def _check_sole_holder(dev_eui: str, first_holder: str) -> None:
+    if first_holder != dev_eui:
+        message = f"collars {first_holder} and {dev_eui} have the same key; each needs its own"
+        raise InvalidInputError(message, "duplicate_key", dev_eui=dev_eui)
+
+
+def _check_consent(dev_eui: str, consent: KeyConsent) -> None:
+    if not consent.is_owner:
+        message = f"changing the key of collar {dev_eui} requires the role owner"
+        raise ForbiddenError(message, "key_change_forbidden", dev_eui=dev_eui)
+    if not consent.is_confirmed:
+        message = (
+            f"the key of collar {dev_eui} would change, and it gets no fence unless it holds the new one; "
+            "confirm_key_change is not set"
+        )
+        raise ConflictError(message, "key_change", dev_eui=dev_eui)

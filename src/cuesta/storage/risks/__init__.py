@@ -1,0 +1,1 @@
+"""What collars hold, and the warnings that follow from it."""

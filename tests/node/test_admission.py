@@ -1,0 +1,128 @@
+"""The order in which webhooks are served and shed, and the credit that a node grants."""
+
+import asyncio
+import time
+
+from cuesta.lorawan.events import Join
+from cuesta.node.webhooks.admission import Admission
+from cuesta.service import overload
+from cuesta.service.webhooks.outcomes import OutcomeCounts
+from cuesta.service.webhooks.queue import WebhookQueue
+from cuesta.service.webhooks.webhook import Priority, Webhook
+
+
+def add_webhooks(queue, count, priority=Priority.IDLE, ranch_id="north", arrived_at=0.0):
+    webhooks = [
+        Webhook(ranch_id, Join(f"{index:016X}"), priority, print, arrived_at) for index in range(count)
+    ]
+    for webhook in webhooks:
+        queue.add_webhook(webhook)
+    return webhooks
+
+
+def test_a_higher_priority_is_served_first():
+    queue = WebhookQueue(print)
+    for priority in Priority:
+        add_webhooks(queue, 1, priority)
+    assert [webhook.priority for webhook in queue.take_webhooks(10)] == sorted(Priority, reverse=True)
+
+
+def test_a_flood_from_one_ranch_does_not_delay_another():
+    queue = WebhookQueue(print)
+    flood = add_webhooks(queue, 1000)
+    [quiet] = add_webhooks(queue, 1, ranch_id="south")
+    assert queue.take_webhooks(3) == [flood[0], quiet, flood[1]]
+
+
+def test_a_receipt_displaces_a_report_from_a_full_queue():
+    shed = []
+    queue = WebhookQueue(shed.append)
+    reports = add_webhooks(queue, overload.MAX_QUEUE_LENGTH)
+    receipts = add_webhooks(queue, 1, Priority.DURABLE, "south")
+    copies = add_webhooks(queue, 1, Priority.COPY)
+    assert shed == [reports[0], *copies]
+    assert queue.take_webhooks(1) == receipts
+
+
+def test_reports_are_shed_from_the_end_of_the_tolerated_backlog_until_the_node_has_room():
+    shed = []
+    queue = WebhookQueue(shed.append)
+    first = add_webhooks(queue, 1)
+    add_webhooks(queue, 1, Priority.DURABLE)
+    queue.shed_late_webhooks(1.4)
+    assert shed == []
+    second = add_webhooks(queue, 1, arrived_at=1.52)
+    queue.shed_late_webhooks(1.55)
+    assert shed == first
+    queue.shed_late_webhooks(1.7)
+    assert shed == first + second
+    assert [webhook.priority for webhook in queue.take_webhooks(2)] == [Priority.DURABLE]
+    queue.shed_late_webhooks(1.75)
+    add_webhooks(queue, 1, arrived_at=1.8)
+    queue.shed_late_webhooks(3.1)
+    assert (shed, queue.length) == (first + second, 1)
+
+
+def test_a_shedding_queue_refuses_at_once_what_would_wait_too_long():
+    shed = []
+    queue = WebhookQueue(shed.append, shedding_length=2)
+    late = add_webhooks(queue, 1)
+    queue.shed_late_webhooks(2.0)
+    flood = add_webhooks(queue, 3, Priority.DELIVERY, arrived_at=2.0)
+    idle = add_webhooks(queue, 1, Priority.IDLE, "south", arrived_at=2.0)
+    add_webhooks(queue, 1, Priority.DELIVERY, "south", arrived_at=2.0)
+    add_webhooks(queue, 5, Priority.DURABLE, arrived_at=2.0)
+    assert shed == [*late, flood[2], *idle]
+
+
+def test_only_a_waiting_receipt_makes_the_node_limit_api_requests():
+    queue = WebhookQueue(print)
+    add_webhooks(queue, 1, Priority.DELIVERY)
+    add_webhooks(queue, 1, Priority.DURABLE, arrived_at=0.9)
+    queue.shed_late_webhooks(1.0)
+    assert not queue.has_late_receipts
+    queue.shed_late_webhooks(1.45)
+    assert queue.has_late_receipts
+    queue.take_webhooks(1)
+    queue.shed_late_webhooks(1.49)
+    assert not queue.has_late_receipts
+
+
+def test_a_backlog_ends_although_the_node_has_almost_no_spare_capacity():
+    queue = WebhookQueue(lambda webhook: None)
+    add_webhooks(queue, 800)
+    for tick in range(2 * round(overload.MAX_BACKLOG_DURATION_S / overload.TICK_INTERVAL_S)):
+        now = tick * overload.TICK_INTERVAL_S
+        add_webhooks(queue, 50, arrived_at=now)
+        delay_s = now - queue.take_webhooks(51)[0].arrived_at
+        queue.shed_late_webhooks(now)
+    assert delay_s < 2 * overload.QUEUE_TIMEOUT_S
+
+
+async def test_other_tasks_go_ahead_of_queued_webhooks():
+    handled = []
+
+    def handle_slowly(batch):
+        time.sleep(overload.MAX_BATCH_TIME_S)
+        handled.extend(batch)
+
+    admission = Admission(handle_slowly, OutcomeCounts(), 0.0)
+    webhooks = add_webhooks(admission, 200)
+    for _ in range(5):  # These stand for the database round trips of an edit.
+        await asyncio.sleep(0)
+    assert 0 < len(handled) <= 5 * overload.MAX_BATCH_SIZE
+    while admission.queue.length:  # noqa: ASYNC110 - The queue has no event.
+        await asyncio.sleep(0)
+    assert handled == webhooks
+
+
+async def test_credit_falls_while_the_queue_stands_and_returns_afterwards():
+    admission = Admission(print, OutcomeCounts(), 0.0)
+    add_webhooks(admission, 1000, Priority.DURABLE, arrived_at=time.monotonic())
+    for _ in range(20):
+        admission.adjust_pace()
+    assert admission.credit == overload.MIN_CREDIT
+    admission.queue.take_webhooks(1000)
+    for _ in range(100):
+        admission.adjust_pace()
+    assert admission.credit == overload.MAX_CREDIT

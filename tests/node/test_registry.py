@@ -1,0 +1,42 @@
+from unittest.mock import AsyncMock, Mock
+
+from cuesta.node.membership.ownership import Ownership
+from cuesta.node.ranches.registry import Ranches
+from cuesta.protocol.fence import NO_FENCE, Assignment
+from cuesta.protocol.group_records import RanchGroups
+from cuesta.protocol.records import CollarRecord
+from cuesta.reconciler.settings import DeliverySettings
+from cuesta.service.membership.placement import Placement
+from cuesta.service.runtime.tasks import BackgroundTasks
+from cuesta.storage.delivery.changes import RanchChanges
+from tests.support.fences import KEY
+
+
+async def test_a_ranch_that_moves_to_another_node_leaves_no_backlog_on_its_gateways():
+    database = Mock(fetch=AsyncMock(return_value=[]))
+    ranches = Ranches(
+        Mock(delivery=DeliverySettings()), database, Ownership("node:1"), Mock(), Mock(), Mock()
+    )
+    record = CollarRecord("0" * 16, KEY, assignments=(Assignment(1, NO_FENCE),), gateway_id="shared")
+    ranches.activate("north").reconciler.update_collar(record)
+    assert ranches.gateway_table["shared"].pending_fragment_count == 1
+    await ranches.poll_store()
+    assert ranches.list_all() == []
+    assert ranches.gateway_table["shared"].pending_fragment_count == 0
+
+
+async def test_a_poll_without_time_for_standby_copies_still_loads_all_owned_ranches(monkeypatch):
+    ranch_ids = [f"ranch-{index}" for index in range(20)]
+    database = Mock(fetch=AsyncMock(return_value=[(ranch_id, 1) for ranch_id in ranch_ids]))
+    changes = RanchChanges(1, True, [], [], RanchGroups((), 0))
+    monkeypatch.setattr("cuesta.node.ranches.registry.load_ranch", AsyncMock(return_value=changes))
+    ownership = Ownership("node:1")
+    ownership.set_placement(Placement(), ["node:1", "node:2"])
+    ranches = Ranches(
+        Mock(delivery=DeliverySettings()), database, ownership, BackgroundTasks(), Mock(), Mock()
+    )
+    await ranches.poll_store(standby_load_time_s=0)
+    assert 0 < ranches.complete_load_count == len(ranches.list_owned()) < len(ranch_ids)
+    assert not any(ranch.is_stale for ranch in ranches.list_owned())
+    await ranches.poll_store()
+    assert ranches.complete_load_count == len(ranch_ids)
