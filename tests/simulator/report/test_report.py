@@ -162,7 +162,7 @@ def test_ideal_superseded_edit_ends_with_its_successor():
     assert sorted(compute_ideal_latencies(DAWN, cell)["north"]) == [210, 260]
 
 
-def test_report_of_a_real_rollout_has_five_plots_and_loads_nothing(tmp_path):
+def test_report_of_a_real_rollout_has_seven_plots_and_loads_nothing(tmp_path):
     driver = create_driver()
     report = build_report(
         driver.scenario, [driver.run_rollout()], wall_time_s=1.0, settings={"scheduler": "greedy"}
@@ -170,8 +170,30 @@ def test_report_of_a_real_rollout_has_five_plots_and_loads_nothing(tmp_path):
     document, html = render_report(report, tmp_path / "new")
     assert document["timeline"]["confirmed_counts"][-1] == document["assignment_count"] == 10
     assert 0 < document["ideal_latency_s"]["p50"] < document["latency_s"]["max"]
-    assert html.count("<svg") == 5 and "Passed." in html
+    assert html.count("<svg") == 7 and "Passed." in html
     assert not re.search(r'(src|href)="(?!#)', html)
+
+
+def test_phases_of_a_real_rollout_follow_the_collars_reports():
+    driver = create_driver("edits.start_s=400", "fleet.collar_count=1", "collar.interval_jitter=0")
+    report = build_report(driver.scenario, [driver.run_rollout()], wall_time_s=1.0, settings={})
+    first_uplink_s = driver.layout.ranches[0].herds[0].collars[0].first_uplink_s
+    phases = report.phase_latency_s
+    assert phases.saved.max == 0
+    assert phases.first_report.p50 == pytest.approx((first_uplink_s - 400) % 300, abs=0.5)
+    assert phases.first_fragment.p90 - phases.first_report.p90 == pytest.approx(5.2, abs=0.2)
+    assert phases.complete.p99 - phases.first_fragment.p99 == pytest.approx(30, abs=0.5)
+    assert phases.confirmed.p99 == report.latency_s.p99
+    assert report.slowest_percent_causes == {"report_interval": 1}
+
+
+def test_only_the_slowest_percent_is_counted_by_cause():
+    causes = ["no_group"] * 297 + ["lost_receipt", "lost_frame", "lost_frame"]
+    assignments = [
+        create_assignment(str(index), index, delay_cause=cause) for index, cause in enumerate(causes)
+    ]
+    report = summarize_edits(create_edit(assignments))
+    assert list(report.slowest_percent_causes.items()) == [("lost_frame", 2), ("lost_receipt", 1)]
 
 
 def test_failed_run_writes_null_and_keeps_text_as_text(tmp_path):
@@ -183,6 +205,7 @@ def test_failed_run_writes_null_and_keeps_text_as_text(tmp_path):
     )
     document, html = render_report(report, tmp_path)
     assert document["latency_s"] == {"p50": 60, "p99": None, "max": None}
+    assert document["phase_latency_s"]["complete"] == {"p50": 60, "p90": None, "p99": None, "max": None}
     assert (document["unconfirmed_count"], document["worst_ranch_p99_s"]) == (1, None)
     assert document["faults"] == [
         {"action": "kill", "target": "backend", "delivery_gap_s": 1.5, "write_gap_s": None}

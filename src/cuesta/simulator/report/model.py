@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from cuesta.simulator.report.percentiles import Percentiles
 from cuesta.simulator.scenario import Scenario
+from cuesta.simulator.world.delay_log import DelayCause
 from cuesta.simulator.world.results import LossCause
 
 
@@ -14,6 +15,25 @@ class FaultResult(Struct, frozen=True):
     target: str
     delivery_gap_s: float | None
     write_gap_s: float | None
+
+
+class PhasePercentiles(Struct, frozen=True):
+    """All fields are None if there is no sample."""
+
+    p50: float | None = None
+    p90: float | None = None
+    p99: float | None = None
+    max: float | None = None
+
+
+class PhaseLatencies(Struct, frozen=True):
+    """The time from the farmer's first attempt until the end of each phase."""
+
+    saved: PhasePercentiles
+    first_report: PhasePercentiles
+    first_fragment: PhasePercentiles
+    complete: PhasePercentiles
+    confirmed: PhasePercentiles
 
 
 class RanchSummary(Struct, frozen=True):
@@ -76,6 +96,8 @@ class Report(Struct, frozen=True):
     unconfirmed_count: int
     unreachable_count: int
     latency_s: Percentiles
+    phase_latency_s: PhaseLatencies
+    slowest_percent_causes: dict[DelayCause, int]  # The most frequent cause is first.
     ideal_latency_s: Percentiles
     lower_bound_p99_s: float | None
     link_bound_p99_s: float | None

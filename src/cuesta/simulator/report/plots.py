@@ -5,14 +5,16 @@ from io import StringIO
 from math import inf
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from matplotlib import rc_context
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
-from matplotlib.ticker import PercentFormatter
+from matplotlib.ticker import MaxNLocator, PercentFormatter
 from numpy.typing import NDArray
 
 from cuesta.simulator.report.model import Report
+from cuesta.simulator.world.delay_log import DelayCause
 from cuesta.simulator.world.results import LossCause
 
 WORST_RANCH_COUNT = 12
@@ -27,6 +29,17 @@ LOSS_STYLES: dict[LossCause, tuple[str, str]] = {
     "no_demodulator": ("No demodulator", GREEN),
     "gateway_offline": ("Gateway offline", GREY),
 }
+PHASE_LABELS = ("Edit saved", "First report", "First fragment", "Fence complete", "Confirmed")
+CAUSE_LABELS: dict[DelayCause, str] = {
+    "report_interval": "Report interval only",
+    "no_group": "No group",
+    "no_airtime": "No airtime",
+    "lost_frame": "Lost frame",
+    "lost_receipt": "Lost receipt",
+    "late_webhook": "Late webhook",
+    "refused_edit": "Refused edit",
+    "backend_fault": "Backend fault",
+}
 
 
 class Plot(NamedTuple):
@@ -36,7 +49,7 @@ class Plot(NamedTuple):
 
 
 def render_plots(report: Report) -> list[Plot]:
-    """Return the five plots; none if the run measured no reachable collar."""
+    """Return the plots; none if the run measured no reachable collar."""
     if not report.ranches:
         return []
     return [Plot(title, caption, _render_svg(draw, report)) for title, caption, draw in _PLOTS]
@@ -53,7 +66,8 @@ def _render_svg(draw: Callable[[Axes, Report], None], report: Report) -> str:
         draw(axes, report)
         entry_count = len(axes.get_legend_handles_labels()[1])
         column_count = entry_count if entry_count <= 4 else 3
-        figure.legend(loc="outside lower center", ncols=column_count, frameon=False, columnspacing=1.2)
+        if entry_count:
+            figure.legend(loc="outside lower center", ncols=column_count, frameon=False, columnspacing=1.2)
         buffer = StringIO()
         figure.savefig(buffer, format="svg", metadata=dict.fromkeys(("Creator", "Date", "Format", "Type")))
     document = buffer.getvalue()
@@ -106,6 +120,29 @@ def _draw_latency(axes: Axes, report: Report) -> None:
     axes.yaxis.set_major_formatter(PercentFormatter())
 
 
+def _draw_phases(axes: Axes, report: Report) -> None:
+    phases = msgspec.structs.astuple(report.phase_latency_s)
+    for name, color in (("p99", "#cfe8f7"), ("p90", SKY), ("p50", BLUE)):
+        minutes = [getattr(phase, name) / 60 for phase in phases]
+        bars = axes.barh(
+            PHASE_LABELS, np.minimum(minutes, report.simulated_time_s / 60), 0.6, color=color, label=name
+        )
+        if name == "p99":
+            axes.bar_label(bars, list(map(_format_minutes, minutes)), padding=5)
+    axes.set(xlabel="Time since the first attempt (min)", xmargin=0.12, yinverted=True)
+    axes.set_xlim(left=0)
+    axes.grid(visible=False, axis="y")
+
+
+def _draw_slowest_causes(axes: Axes, report: Report) -> None:
+    counts = [report.slowest_percent_causes.get(cause, 0) for cause in CAUSE_LABELS]
+    bars = axes.barh(list(CAUSE_LABELS.values()), counts, height=0.6, color=ORANGE)
+    axes.bar_label(bars, [f"{count / sum(counts):.0%}" if count else "" for count in counts], padding=5)
+    axes.set(xlabel="Assignments", xmargin=0.12, yinverted=True)
+    axes.xaxis.set_major_locator(MaxNLocator(integer=True))
+    axes.grid(visible=False, axis="y")
+
+
 def _draw_gateway_utilization(axes: Axes, report: Report) -> None:
     edges = _prepare_time_axis(axes, report)
     timeline = report.timeline
@@ -149,12 +186,16 @@ def _draw_worst_ranches(axes: Axes, report: Report) -> None:
     bars = axes.barh(
         labels, np.minimum(minutes, report.simulated_time_s / 60), height=0.7, color=SKY, label="Measured"
     )
-    axes.bar_label(bars, [f"{value:.1f}" if value < inf else "never" for value in minutes], padding=5)
+    axes.bar_label(bars, list(map(_format_minutes, minutes)), padding=5)
     axes.plot(
         ideal_minutes, labels, "|", color=BLACK, markersize=10, markeredgewidth=2, label="Ideal unicast"
     )
     axes.set(xlabel="p99 rollout latency (min)", xmargin=0.12, ylim=(len(ranches) - 0.4, -0.6))
     axes.grid(visible=False, axis="y")
+
+
+def _format_minutes(minutes: float) -> str:
+    return f"{minutes:.1f}" if minutes < inf else "never"
 
 
 _PLOTS = (
@@ -163,6 +204,12 @@ _PLOTS = (
         "Latency distribution",
         "Ideal unicast has the same fragments, no loss, and each cell's gateways pooled.",
         _draw_latency,
+    ),
+    ("Phases", "The time until 50%, 90% and 99% of the assignments had finished each phase.", _draw_phases),
+    (
+        "Why the slowest 1% were slow",
+        "Each assignment counts once, for the cause that cost it the most time.",
+        _draw_slowest_causes,
     ),
     (
         "Gateway utilisation",

@@ -19,6 +19,7 @@ from cuesta.simulator.report.model import (
     ScheduledMoves,
 )
 from cuesta.simulator.report.percentiles import compute_percentiles, compute_quantiles, compute_ratio
+from cuesta.simulator.report.phases import count_slowest_causes, summarize_phases
 from cuesta.simulator.report.timeline import build_timeline
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.results import AssignmentResult, CellResult, EditResult, HandoverCounts
@@ -65,6 +66,8 @@ def build_report(
         unconfirmed_count=len(latencies) - confirmed_count,
         unreachable_count=assignment_count - len(latencies),
         latency_s=compute_percentiles(latencies),
+        phase_latency_s=summarize_phases(edits),
+        slowest_percent_causes=count_slowest_causes(edits),
         ideal_latency_s=compute_percentiles(chain(*ideal_latencies.values())),
         lower_bound_p99_s=lower_bound.p99_s,
         link_bound_p99_s=lower_bound.links_p99_s,
@@ -86,12 +89,18 @@ def build_report(
         transmit_s_per_collar_day=compute_ratio(transmit_s, collar_days),
         radio_mah_per_collar_day=compute_ratio(radio_mah, collar_days),
         groups=GroupDelivery(
-            assignment_count=sum(each.has_group_fragment for result in edits for each in result.assignments),
+            assignment_count=sum(
+                assignment.has_group_fragment for result in edits for assignment in result.assignments
+            ),
             frame_count=sum(cell.radio_use.group_frame_count for cell in cells),
             received_fragment_count=sum(cell.radio_use.group_fragment_count for cell in cells),
             received_unicast_fragment_count=sum(cell.radio_use.unicast_fragment_count for cell in cells),
-            capable_latency_s=compute_percentiles(_list_latencies(edits, lambda each: each.has_groups)),
-            other_latency_s=compute_percentiles(_list_latencies(edits, lambda each: not each.has_groups)),
+            capable_latency_s=compute_percentiles(
+                _list_latencies(edits, lambda assignment: assignment.has_groups)
+            ),
+            other_latency_s=compute_percentiles(
+                _list_latencies(edits, lambda assignment: not assignment.has_groups)
+            ),
         ),
         max_downlink_payload_bytes=max(counts.max_downlink_payload_bytes for counts in traffic),
         refused_edit_count=sum(result.refusal_count for cell in cells for result in cell.edits),
@@ -106,7 +115,9 @@ def build_report(
         duty_cycle_violation_count=sum(
             gateway.duty_cycle_violation_count for cell in cells for gateway in cell.gateways
         ),
-        protocol_1_latency_s=compute_percentiles(_list_latencies(edits, lambda each: each.is_protocol_1)),
+        protocol_1_latency_s=compute_percentiles(
+            _list_latencies(edits, lambda assignment: assignment.is_protocol_1)
+        ),
         handovers=_summarize_handovers([cell.handovers for cell in cells]),
         scheduled_moves=_summarize_scheduled_moves(edits),
         completion_estimates=summarize_estimates(cells),

@@ -7,6 +7,7 @@ backend's queue requests. Every call acts at `time_s`. Equal arguments and calls
 from cuesta.lorawan.multicast import MulticastFrame
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.context import CellContext
+from cuesta.simulator.world.delay_log import UplinkOutcome
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.layout import CellLayout
 from cuesta.simulator.world.messages import (
@@ -48,6 +49,9 @@ class RadioCell:
 
     def complete_webhook(self, webhook: Webhook, succeeded: bool) -> None:
         """`succeeded` means a 2xx response within `network_server.webhook_timeout_s`."""
+        if webhook.event_type == "uplink":
+            outcome = UplinkOutcome.WEBHOOK_ACCEPTED if succeeded else UplinkOutcome.WEBHOOK_FAILED
+            self.rollout.record_outcome(webhook.dev_eui, outcome)
         if succeeded and webhook.report:
             self.rollout.record_ingestion(webhook.dev_eui, webhook.report)
 

@@ -118,8 +118,7 @@ class CollarApplication:
         self._record_fragment(payload.data)
         self._gps.take_handover_fixes(self._events.time_s)
         self.firmware.receive_downlink(payload.data, self._context.epoch + self._events.time_s)
-        self._observe_enforcement()
-        self._start_activation_timer()
+        self._observe_downlink()
 
     def receive_group_payload(self, data: bytes) -> bool:
         """Return whether the payload of a group frame is a fragment that names this collar."""
@@ -129,8 +128,7 @@ class CollarApplication:
         if is_named and (membership := self.firmware.flash.membership):
             fragment, _ = decode_group_fragment(membership.group, data)
             self._record_transfer(fragment.transfer, is_multicast=True)
-        self._observe_enforcement()
-        self._start_activation_timer()
+        self._observe_downlink()
         return is_named
 
     def get_report_interval(self) -> float:
@@ -141,6 +139,12 @@ class CollarApplication:
     def cancel_activation_timer(self) -> None:
         self._events.cancel(self._activation_event_id)
         self._activation_event_id = None
+
+    def _observe_downlink(self) -> None:
+        self._observe_enforcement()
+        if moves := self.firmware.flash.stored_moves:
+            self._context.rollout.record_storage(self._dev_eui, max(move.version for move in moves))
+        self._start_activation_timer()
 
     def _start_activation_timer(self) -> None:
         self.cancel_activation_timer()

@@ -25,6 +25,7 @@ from cuesta.protocol.slots import find_slot_start_ms
 from cuesta.simulator.world.air import UplinkSignal
 from cuesta.simulator.world.collar_application import CollarApplication
 from cuesta.simulator.world.context import CellContext
+from cuesta.simulator.world.delay_log import UplinkOutcome
 from cuesta.simulator.world.gateway import Gateway
 from cuesta.simulator.world.group_member import GroupMember, TimedBurst
 from cuesta.simulator.world.layout import CollarLayout
@@ -117,6 +118,7 @@ class EndDevice:
         self._frequencies_hz = context.region.uplink_frequencies_hz[: radio.channel_count]
         self._budget = TransmitBudget(context.region, radio.duty_cycle_model)
         self._use = context.radio_use
+        self._rollout = context.rollout
         self.receiver = Receiver(context.radio_use)
         self._member: GroupMember | None = None
         self.logger: RadioLogger | None = None
@@ -169,6 +171,7 @@ class EndDevice:
     def receive_frame(self, frame: Any) -> None:
         if self._layout.is_deaf or self._events.time_s >= self._stop_time_s:
             return
+        self._rollout.record_outcome(self._layout.dev_eui, UplinkOutcome.FRAME_RECEIVED)
         payload = self._mac.receive_downlink(frame)
         self._unanswered_transmission = None
         self.receiver.cancel_windows(self._events.time_s, includes_group_windows=False)
@@ -188,6 +191,7 @@ class EndDevice:
             or not self._application.is_in_coverage()
         ):
             return
+        self._rollout.record_outcome(self._layout.dev_eui, UplinkOutcome.FRAME_RECEIVED)
         payload = self._member.decode_frame(window, phy_payload)
         if payload is not None and self._application.receive_group_payload(payload):
             self._use.group_fragment_count += 1
@@ -258,6 +262,7 @@ class EndDevice:
         report = repeated.report if repeated else application.pop_reported_state()
         transmission = Transmission(self._layout.dev_eui, signal, uplink, report)
         self._unanswered_transmission = transmission if uplink.repetition_count else None
+        self._rollout.record_transmission(self._layout.dev_eui, is_in_burst=burst is not None)
         if application.is_in_coverage():
             self._start_transmission(transmission)
         last_window_s = self._plan_windows(transmission, burst)

@@ -1,10 +1,12 @@
 """The measurements of one cell, from which the report is computed. A time of inf means never."""
 
+from math import inf
 from typing import Literal, NamedTuple
 
 from msgspec import Struct, field
 
 from cuesta.checker.events import Frame
+from cuesta.simulator.world.delay_log import DelayCause
 from cuesta.simulator.world.edit_plan import PlannedEdit
 
 LossCause = Literal[
@@ -28,6 +30,10 @@ class AssignmentResult(Struct, frozen=True, gc=False):
     has_groups: bool = False  # This is the firmware's capability, whether or not the collar is a member.
     # This is true if a group frame brought a fragment of exactly this version.
     has_group_fragment: bool = False
+    first_report_at_s: float = inf  # The collar's first uplink after the save started, heard or not.
+    first_fragment_at_s: float = inf
+    complete_at_s: float = inf  # The collar enforced the fence or, for a scheduled move, stored it.
+    delay_cause: DelayCause = "report_interval"
 
 
 class PredictedTimes(NamedTuple):

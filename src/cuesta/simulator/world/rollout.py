@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from math import inf
 
 from cuesta.simulator.world.containment_log import ContainmentLog
+from cuesta.simulator.world.delay_log import DelayCause, DelayLog, UplinkOutcome, select_main_cause
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.event_queue import EventQueue
 from cuesta.simulator.world.layout import CellLayout, CollarLayout, Replacement
@@ -49,6 +50,9 @@ class _CollarProgress:
     confirmed: _VersionLog = field(default_factory=_VersionLog)
     delivered: _VersionLog = field(default_factory=_VersionLog)
     enforced: _VersionLog = field(default_factory=_VersionLog)
+    stored: _VersionLog = field(default_factory=_VersionLog)
+    started: _VersionLog = field(default_factory=_VersionLog)  # A fragment of each version arrived.
+    delays: DelayLog = field(default_factory=DelayLog)
     fragment_counts: dict[float, int] = field(default_factory=dict)  # The key is the version.
     group_versions: tuple[float, ...] = ()  # A group frame brought a fragment of each of these versions.
     pending_edits: list["_EditProgress"] = field(default_factory=list)
@@ -128,7 +132,7 @@ class RolloutTracker:
         self._unsaved_edit_indexes.discard(edit.index)
         for collar in self._herds[edit.ranch_id, edit.herd_id]:
             if edit.is_release:  # It suspends the scheduled moves.
-                collar.scheduled_edits = [each for each in collar.scheduled_edits if each.version > version]
+                collar.scheduled_edits = [move for move in collar.scheduled_edits if move.version > version]
             self._require_version(collar, version)
 
     def record_replacement(self, replacement: Replacement, version: int) -> None:
@@ -159,6 +163,9 @@ class RolloutTracker:
         )
         self._require_version(collar, version)
 
+    def record_storage(self, dev_eui: str, version: int) -> None:
+        self._collars[dev_eui].stored.raise_version(version, self._events.time_s)
+
     def record_storage_loss(self, dev_eui: str) -> None:
         collar = self._collars[dev_eui]
         collar.has_lost_fence = collar.enforced.version > 0
@@ -175,11 +182,27 @@ class RolloutTracker:
     ) -> None:
         collar = self._collars[dev_eui]
         collar.fragment_counts[version] = fragment_count
+        collar.started.raise_version(version, self._events.time_s)
+        if version:
+            self.record_outcome(dev_eui, UplinkOutcome.FRAGMENT_RECEIVED)
         if is_multicast and version not in collar.group_versions:
             collar.group_versions += (version,)
 
     def record_payload_size(self, payload_bytes: int) -> None:
         self.traffic.max_downlink_payload_bytes = max(self.traffic.max_downlink_payload_bytes, payload_bytes)
+
+    def record_transmission(self, dev_eui: str, *, is_in_burst: bool) -> None:
+        """Record the start of an uplink, also outside coverage."""
+        if (collar := self._collars.get(dev_eui)) and collar.has_measured_edit:
+            outcome = (
+                UplinkOutcome.OUTSIDE_BURST if collar.has_groups and not is_in_burst else UplinkOutcome(0)
+            )
+            collar.delays.record_uplink(self._events.time_s, outcome)
+
+    def record_outcome(self, dev_eui: str, outcome: UplinkOutcome) -> None:
+        """Record what became of the collar's latest uplink."""
+        if (collar := self._collars.get(dev_eui)) and collar.has_measured_edit:
+            collar.delays.record_outcome(self._events.time_s, outcome)
 
     def record_uplink(self, dev_eui: str, loss_cause: LossCause | None) -> None:
         if not self._pending_collars:
@@ -189,8 +212,11 @@ class RolloutTracker:
         outcomes[key] = outcomes.get(key, 0) + 1
         if collar := self._collars.get(dev_eui):
             self.traffic.measured_uplink_count += collar.has_measured_edit
+        if loss_cause is None:
+            self.record_outcome(dev_eui, UplinkOutcome.HEARD)
 
     def record_downlink(self, dev_eui: str) -> None:
+        self.record_outcome(dev_eui, UplinkOutcome.FRAME_TRANSMITTED)
         if collar := self._collars.get(dev_eui):
             self.traffic.measured_downlink_count += collar.has_measured_edit
             self.traffic.unreachable_downlink_count += not collar.layout.is_reachable
@@ -200,6 +226,8 @@ class RolloutTracker:
         self.traffic.measured_downlink_count += any(
             self._collars[dev_eui].has_measured_edit for dev_eui in member_dev_euis
         )
+        for dev_eui in member_dev_euis:
+            self.record_outcome(dev_eui, UplinkOutcome.FRAME_TRANSMITTED)
 
     def get_edit_results(self, spreading_factors: dict[str, int]) -> list[EditResult]:
         """`spreading_factors` maps each DevEUI to its spreading factor at the start of the run."""
@@ -210,9 +238,7 @@ class RolloutTracker:
                 progress.prediction,
                 progress.refusal_count,
                 [
-                    _build_assignment_result(
-                        collar, progress.version, spreading_factors[collar.layout.dev_eui]
-                    )
+                    self._build_assignment_result(collar, progress, spreading_factors[collar.layout.dev_eui])
                     for collar in progress.collars
                 ],
             )
@@ -270,20 +296,40 @@ class RolloutTracker:
         else:
             self._pending_collars.discard(collar)
 
+    def _build_assignment_result(
+        self, collar: _CollarProgress, progress: _EditProgress, spreading_factor: int
+    ) -> AssignmentResult:
+        version = progress.version
+        confirmed_at_s = collar.confirmed.get_first_time(version)
+        delivered_at_s = collar.delivered.get_first_time(version)
+        complete_at_s = enforced_at_s = collar.enforced.get_first_time(version)
+        end_s = confirmed_at_s
+        if progress.edit.activate_at_s is not None:
+            complete_at_s = min(complete_at_s, collar.stored.get_first_time(version))
+            end_s = delivered_at_s
+        return AssignmentResult(
+            dev_eui=collar.layout.dev_eui,
+            is_reachable=collar.layout.is_reachable,
+            confirmed_at_s=confirmed_at_s,
+            delivered_at_s=delivered_at_s,
+            enforced_at_s=enforced_at_s,
+            fragment_count=collar.fragment_counts.get(version, 0),
+            first_uplink_s=collar.layout.first_uplink_s,
+            spreading_factor=spreading_factor,
+            is_protocol_1=collar.is_protocol_1,
+            has_groups=collar.has_groups,
+            has_group_fragment=version in collar.group_versions,
+            first_report_at_s=collar.delays.get_next_uplink_time(progress.saved_at_s),
+            first_fragment_at_s=collar.started.get_first_time(version),
+            complete_at_s=complete_at_s,
+            delay_cause=_find_delay_cause(collar, progress, complete_at_s, min(end_s, self._events.time_s)),
+        )
 
-def _build_assignment_result(
-    collar: _CollarProgress, version: float, spreading_factor: int
-) -> AssignmentResult:
-    return AssignmentResult(
-        dev_eui=collar.layout.dev_eui,
-        is_reachable=collar.layout.is_reachable,
-        confirmed_at_s=collar.confirmed.get_first_time(version),
-        delivered_at_s=collar.delivered.get_first_time(version),
-        enforced_at_s=collar.enforced.get_first_time(version),
-        fragment_count=collar.fragment_counts.get(version, 0),
-        first_uplink_s=collar.layout.first_uplink_s,
-        spreading_factor=spreading_factor,
-        is_protocol_1=collar.is_protocol_1,
-        has_groups=collar.has_groups,
-        has_group_fragment=version in collar.group_versions,
-    )
+
+def _find_delay_cause(
+    collar: _CollarProgress, progress: _EditProgress, complete_at_s: float, end_s: float
+) -> DelayCause:
+    delays_s = collar.delays.sum_delays(progress.saved_at_s, complete_at_s, end_s)
+    save_cause: DelayCause = "refused_edit" if progress.refusal_count else "backend_fault"
+    delays_s[save_cause] += min(progress.saved_at_s, end_s) - progress.edit.at_s
+    return select_main_cause(delays_s)
