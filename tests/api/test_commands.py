@@ -9,8 +9,11 @@ import sys
 from pathlib import Path
 
 import pytest
+import structlog
 
 from cuesta.cli.common.logins import get_logins_path
+from cuesta.cli.common.session import Session
+from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import SavedEdit
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 from tests.support.api import ADMIN_TOKEN, EAST_PADDOCK, allocate_dev_euis
@@ -229,6 +232,26 @@ async def test_a_gateway_event_names_its_gateway(run_as_farmer, ranch):
             connection, [NewEvent(ranch.id, "gateway_silent", 0, details={"gateway_id": "g7"})]
         )
     assert "gateway_silent  g7" in await run_as_farmer("events")
+
+
+async def test_an_event_names_its_animal_by_the_ear_tag(run_as_farmer, ranch):
+    [dev_eui] = allocate_dev_euis(1)
+    await ranch.client.register_collars([CollarRegistration(dev_eui=dev_eui, herd_id="a", animal_id="ES-7")])
+    async with ranch.database.write() as connection:
+        await append_events(connection, [NewEvent(ranch.id, "battery_low", 0, dev_eui)])
+    assert "battery_low  ES-7" in await run_as_farmer("events")
+
+
+async def test_with_json_a_log_line_is_not_part_of_the_result(run_as_farmer, monkeypatch):
+    select_ranch = Session.select_ranch
+
+    async def log_and_select_ranch(session):
+        structlog.PrintLogger().warning("service_restarting")
+        return await select_ranch(session)
+
+    monkeypatch.setattr(Session, "select_ranch", log_and_select_ranch)
+    assert await run_as_farmer("hazards list --json") == []
+    assert "service_restarting" in await run_as_farmer("hazards list --json", returns_errors=True)
 
 
 async def test_herd_cannot_differ_from_another_only_in_case_or_accents(run_as_farmer):

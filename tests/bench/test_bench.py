@@ -96,6 +96,10 @@ def test_verification_finds_each_wrong_state(saved_seed, desired, confirmed, sta
     assert find_violation(device, reported) == expected
 
 
+def test_a_large_ranch_can_have_all_collars():
+    assert [ranch.collar_count for ranch in plan_ranches(500, seed=1, large_ranch_size=500)] == [500]
+
+
 def test_a_failure_counts_as_an_infinite_latency():
     samples = Samples()
     for milliseconds in range(1, 996):

@@ -90,7 +90,7 @@ def plan_ranches(
     """
     stream = Random(seed)
     drawn_count = collar_count - large_ranch_size
-    ranch_count = max(1, round(drawn_count / COLLARS_PER_RANCH))
+    ranch_count = max(1, round(drawn_count / COLLARS_PER_RANCH)) if drawn_count else 0
     weights = [stream.lognormvariate(0, RANCH_SIZE_SIGMA) for _ in range(ranch_count)]
     sizes = sorted(filter(None, [large_ranch_size, *apportion_count(drawn_count, weights)]), reverse=True)
     positions = stream.sample(range(len(sizes)), len(sizes))

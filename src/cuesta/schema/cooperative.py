@@ -40,5 +40,3 @@ class CooperativeEvent(Event):
     ranch_id: str
     ranch_name: str
     time_zone: str
-    animal_id: str | None = Field(description="The ear tag of the animal that wore the collar at the time.")
-    herd_id: str | None

@@ -58,6 +58,8 @@ class Event(ResponseModel):
     type: EventType
     occurred_at: datetime
     dev_eui: str | None
+    animal_id: str | None = Field(description="The ear tag of the animal that wore the collar at the time.")
+    herd_id: str | None
     edit_id: str | None
     details: dict[str, Any] = Field(description="Further facts, which depend on `type`.")
 

@@ -8,7 +8,8 @@ from zoneinfo import ZoneInfo
 import typer
 
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
-from cuesta.cli.common.output import format_json, print_json, print_table, print_warning
+from cuesta.cli.common.events import get_subject
+from cuesta.cli.common.output import print_json, print_table, print_warning
 from cuesta.cli.common.session import Columns, Session, api_command, format_value, parse_time
 from cuesta.cli.ranch.settings import GATEWAY_COLUMNS
 from cuesta.client.ranch import POLL_INTERVAL_S
@@ -121,7 +122,10 @@ async def print_events(
     while True:
         async for event in session.client.list_events(selection, after or 0):
             after = event.stream_sequence
-            print(format_json(event) if session.as_json else _format_event(event), flush=True)
+            if session.as_json:
+                print_json(event, indent=None)
+            else:
+                print(_format_event(event), flush=True)
         if not follow:
             return
         await asyncio.sleep(POLL_INTERVAL_S)
@@ -173,7 +177,5 @@ def _build_dawn_row(ranch: RanchDelay) -> list[object]:
 
 
 def _format_event(event: CooperativeEvent) -> str:
-    names = (event.details.get(key) for key in ("gateway_name", "gateway_id", "destination_id", "author"))
-    subject = event.animal_id or event.dev_eui or event.herd_id or next(filter(None, names), event.edit_id)
     occurred_at = format_value(event.occurred_at, ZoneInfo(event.time_zone))
-    return f"{event.stream_sequence}  {occurred_at}  {event.ranch_id}  {event.type}  {subject}"
+    return f"{event.stream_sequence}  {occurred_at}  {event.ranch_id}  {event.type}  {get_subject(event)}"

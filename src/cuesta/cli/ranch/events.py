@@ -5,7 +5,8 @@ from typing import Annotated
 
 import typer
 
-from cuesta.cli.common.output import format_json
+from cuesta.cli.common.events import get_subject
+from cuesta.cli.common.output import print_json
 from cuesta.cli.common.session import Session, api_command, format_value, get_time_zone
 from cuesta.client.ranch import POLL_INTERVAL_S
 
@@ -22,10 +23,11 @@ async def print_events(
     while True:
         async for event in ranch.list_events(after):
             after = event.sequence
-            occurred_at = format_value(event.occurred_at, time_zone)
-            subject = event.dev_eui or event.edit_id or event.details.get("gateway_id")
-            line = f"{event.sequence}  {occurred_at}  {event.type}  {subject}"
-            print(format_json(event) if session.as_json else line, flush=True)
+            if session.as_json:
+                print_json(event, indent=None)
+            else:
+                occurred_at = format_value(event.occurred_at, time_zone)
+                print(f"{event.sequence}  {occurred_at}  {event.type}  {get_subject(event)}", flush=True)
         if not follow:
             return
         await asyncio.sleep(POLL_INTERVAL_S)

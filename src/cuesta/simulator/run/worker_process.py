@@ -21,6 +21,7 @@ import uvloop
 from cuesta.simulator.run.errors import SimulationError, translate_errors
 
 _LENGTH = struct.Struct(">Q")
+_STANDARD_ERROR_DESCRIPTOR = 2
 
 Worker = TypeVar("Worker")
 Parameters = ParamSpec("Parameters")
@@ -84,7 +85,10 @@ async def _start_process(factory: Callable[[], Worker]) -> AsyncIterator[WorkerP
     with child_socket:
         # In its own session, the child does not receive the terminal's SIGINT.
         process = await asyncio.create_subprocess_exec(
-            sys.executable, "-P", "-m", __name__, stdin=child_socket.fileno(), start_new_session=True
+            *(sys.executable, "-P", "-m", __name__),
+            stdin=child_socket.fileno(),
+            stdout=_STANDARD_ERROR_DESCRIPTOR,  # The parent's standard output has only its result.
+            start_new_session=True,
         )
     reader, writer = await asyncio.open_connection(sock=parent_socket)
     try:

@@ -30,6 +30,8 @@ class Event:
     dev_eui: str | None
     edit_id: str | None
     details: dict[str, Any]
+    animal_id: str | None
+    herd_id: str | None
 
 
 async def append_events(connection: Connection, events: Sequence[NewEvent]) -> None:
@@ -61,8 +63,8 @@ async def list_events(database: Database, ranch_id: str, after: int, limit: int)
         await fetch_ranch(connection, ranch_id)
         rows = await connection.fetch(
             """
-            SELECT sequence, type, occurred_at, dev_eui, edit_id, details FROM events
-            WHERE ranch_id = $1 AND sequence > $2 ORDER BY sequence LIMIT $3
+            SELECT sequence, type, occurred_at, dev_eui, edit_id, details, animal_id, herd_id
+            FROM described_events WHERE ranch_id = $1 AND sequence > $2 ORDER BY sequence LIMIT $3
             """,
             ranch_id,
             after,
