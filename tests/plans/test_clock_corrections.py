@@ -3,7 +3,7 @@
 import pytest
 
 from cuesta.domain.clock_leads import ClockLead
-from cuesta.reconciler.collars.uplink_order import correct_order_times
+from cuesta.reports.trackers import correct_order_times
 from cuesta.storage.escapes.clock_corrections import rewind_ranch
 
 

@@ -8,10 +8,10 @@ from typing import NamedTuple
 
 from msgspec import structs
 
-from cuesta.domain.escapes import ContainmentLog
-from cuesta.domain.report_placement import get_earliest_time
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.report import decode_report
+from cuesta.reports.legacy.escape_log import ContainmentLog
+from cuesta.reports.legacy.placement import get_earliest_time
 from tests.reconciler.harness import Ranch
 from tests.support.fences import CENTER, create_paddock
 

@@ -8,7 +8,7 @@ from msgspec import structs
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.records import ClaimResult, Condition
 from cuesta.protocol.report import Containment, Report, decode_report, encode_report
-from cuesta.reconciler.collars.uplink_order import RESTART_UPLINK_COUNT
+from cuesta.reports.legacy.uplink_order import RESTART_UPLINK_COUNT
 from tests.reconciler.harness import NO_COMMANDS, START, Ranch
 from tests.support.fences import CENTER, create_paddock
 

@@ -3,7 +3,7 @@
 import pytest
 
 from cuesta.domain.clock_leads import ClockLead, ClockSegment, find_clock_lead
-from cuesta.reconciler.collars.uplink_order import correct_order_times
+from cuesta.reports.trackers import correct_order_times
 from cuesta.storage.escapes.clock_corrections import rewind_ranch
 from cuesta.storage.registration.registration import retire_collar
 from tests.storage.test_retired_reports import list_escapes, start_collar

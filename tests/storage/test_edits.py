@@ -6,7 +6,8 @@ import pytest
 from cuesta.domain.state import EditDraft
 from cuesta.protocol.fence import NO_FENCE
 from cuesta.protocol.tags import ReceiptKind
-from cuesta.reconciler.collars.uplink_order import UplinkOrder, encode_order
+from cuesta.reports.legacy.uplink_order import UplinkOrder
+from cuesta.reports.trackers import encode_order
 from cuesta.storage.contacts.contacts import write_contacts
 from cuesta.storage.delivery.changes import list_revisions
 from cuesta.storage.errors import (

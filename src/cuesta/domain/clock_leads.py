@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from msgspec import structs
 
-from cuesta.domain.report_order import MAX_WEBHOOK_LATENCY_S
+from cuesta.domain.timestamps import MAX_WEBHOOK_LATENCY_S
 from cuesta.protocol.records import ContainmentReport
 
 MIN_STEP_S = (

@@ -12,26 +12,19 @@ from math import inf
 from msgspec import Struct, structs
 
 from cuesta.delivery_states import WaitingReason
-from cuesta.domain.report_order import MAX_PROVEN_FRAME_GAP
+from cuesta.domain.timestamps import convert_timestamp
 from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, NetworkEvent, Uplink
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.records import ClaimResult, CollarRecord, Contact, ReceiptClaim, StorageLoss
-from cuesta.protocol.report import Containment, Report
+from cuesta.protocol.report import Report
 from cuesta.reconciler.airtime.gateways import GatewayLoad, GatewayTable, RanchGateways
 from cuesta.reconciler.airtime.other_downlinks import OtherDownlinks
 from cuesta.reconciler.airtime.overdue_uplinks import MAX_UNREAD_AGE_S
 from cuesta.reconciler.collars.challenges import build_liveness_challenge, detect_storage_loss
-from cuesta.reconciler.collars.credibility import filter_latest_report, filter_report
-from cuesta.reconciler.collars.observing import (
-    observe_earlier_report,
-    observe_latest_report,
-)
-from cuesta.reconciler.collars.reports import read_report
 from cuesta.reconciler.collars.state import CollarState, merge_receptions
 from cuesta.reconciler.collars.unsaved_contacts import UnsavedContacts
 from cuesta.reconciler.collars.unverified_versions import UnverifiedVersions
-from cuesta.reconciler.collars.uplink_order import convert_timestamp
 from cuesta.reconciler.downlinks.group_frames import GroupFrames
 from cuesta.reconciler.downlinks.machine import UNWRITTEN_STATES, DownlinkState
 from cuesta.reconciler.downlinks.server_events import ServerEvents
@@ -44,6 +37,8 @@ from cuesta.reconciler.scheduling.dispatcher import Dispatcher
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.trace import DeliveryTrace, UplinkLog, build_trace
 from cuesta.reconciler.transfers.delivery import Delivery
+from cuesta.reports.reading import read_report
+from cuesta.reports.trackers import load_tracker
 
 
 class Commands(Struct, frozen=True, gc=False):
@@ -103,17 +98,20 @@ class RanchReconciler:
         collar = self._collars.get(record.dev_eui)
         is_new = collar is None
         if collar is None:
-            collar = self._collars[record.dev_eui] = CollarState(record, self.owned_since)
+            collar = self._collars[record.dev_eui] = CollarState(
+                record, self.owned_since, load_tracker(record)
+            )
         # A new key changes the checksum, and ends the backoff of a key mismatch.
         if record.key != collar.record.key:
             self._dispatcher.end_delivery(record.dev_eui)
         collar.update_record(record)
+        queue_address = collar.tracker.order.queue_address
         if is_new and self.other_downlinks:
             self.other_downlinks.overdue.inherit_device(
-                record.dev_eui, record.last_seen_at, self.owned_since, bool(collar.order.queue_address)
+                record.dev_eui, record.last_seen_at, self.owned_since, bool(queue_address)
             )
-        if is_new and collar.order.queue_address:  # An edit may have superseded an earlier owner's item.
-            self.downlinks.inherit_queue(record.dev_eui, collar.order.queue_address)
+        if is_new and queue_address:  # An edit may have superseded an earlier owner's item.
+            self.downlinks.inherit_queue(record.dev_eui, queue_address)
             self.downlinks.supersede_queue(record.dev_eui)
         self._dispatcher.update_target(collar)
         self.groups.update_collar(record.dev_eui)
@@ -159,17 +157,14 @@ class RanchReconciler:
         if collar := self._collars.get(contact.dev_eui):
             collar.observation.remove_saved_reports(contact.containment_reports)
             collar.record = structs.replace(collar.record, is_escaped=is_escaped)
-            if not (is_escaped and collar.active and collar.active.containment is Containment.ESCAPED):
-                collar.observation.needs_challenge = is_escaped
+            collar.tracker.resolve_escape(collar)
 
     def record_stored_escapes(self, dev_euis: Sequence[str], read_at: float) -> None:
         """Record the escapes that were in progress at `read_at`, whichever node has committed them."""
         for collar in filter(None, map(self._collars.get, dev_euis)):
             if not collar.record.is_escaped:
                 collar.record = structs.replace(collar.record, is_escaped=True)
-                collar.order.escaped_at = read_at  # No earlier answer to a challenge proves a return.
-                for report in collar.order.possible_returns:
-                    collar.observation.add_unsaved_report(report)
+                collar.tracker.record_foreign_escape(collar, read_at)
                 if collar.uplink_at:
                     self.contacts.add_urgent_contact(collar)
 
@@ -178,8 +173,8 @@ class RanchReconciler:
         collar = self._collars.get(dev_eui)
         if collar is None:
             return None
-        if collar.observation.unchecked_return == digest:
-            collar.observation.unchecked_return = None
+        if collar.tracker.unchecked_return == digest:
+            collar.tracker.unchecked_return = None
         if not is_escaped:
             return None
         self.record_stored_escapes([dev_eui], collar.plan_time)
@@ -245,24 +240,19 @@ class RanchReconciler:
         received_at = convert_timestamp(uplink.received_at, now)
         collar.plan_time = max(collar.plan_time, now)
         transfer = storage_loss = None
-        previous_session = collar.order.session
-        if collar.order.is_latest(uplink):
+        if collar.tracker.is_latest(uplink):
             collar.merge_copy(uplink)
             self._dispatcher.answers.record_copy(collar)
             if self.other_downlinks:
                 self.other_downlinks.record_copy(uplink, collar.receptions)
-        elif (frame_gap := collar.order.accept_uplink(uplink, now)) is not None:
+        elif acceptance := collar.tracker.accept_uplink(collar, uplink, report, now):
+            frame_gap, credible_report = acceptance
             previous_seen_at = collar.last_seen_at
-            credible_report = filter_latest_report(
-                collar, uplink, report, collar.order.session != previous_session
-            )
             self._apply_new_uplink(collar, uplink, credible_report, now, frame_gap)
             delivery = self._dispatcher.backlog.by_collar.get(uplink.dev_eui)
             self.contacts.add_contact(collar, delivery.condition if delivery else None, previous_seen_at)
             self._record_answer(collar, uplink, frame_gap, previous_seen_at)
             transfer = collar.reported_transfer
-        elif report and (credible_report := filter_report(collar, report)):
-            observe_earlier_report(collar, uplink, credible_report, now)
         if report is None:
             return None
         claims = collar.list_claims(uplink, report, received_at)
@@ -274,7 +264,7 @@ class RanchReconciler:
         if collar.observation.unsaved_reports:
             contact = self._build_contact(collar)
             self.contacts.add_urgent_contact(collar)  # The periodic write repeats a commit that has failed.
-        elif (digest := collar.observation.unchecked_return) is not None:
+        elif (digest := collar.tracker.unchecked_return) is not None:
             return Commands(claims, storage_loss, possible_return=(uplink.dev_eui, digest))
         return Commands(claims, storage_loss, contact) if claims or storage_loss or contact else None
 
@@ -285,7 +275,7 @@ class RanchReconciler:
         queue = self.downlinks.queues.get(uplink.dev_eui)
         last = queue.downlinks[-1] if queue and queue.downlinks else None
         has_item = (last and last.state in UNWRITTEN_STATES) or (queue and queue.may_hold_item)
-        collar.order.queue_address = uplink.queue_address if has_item else ""
+        collar.tracker.order.queue_address = uplink.queue_address if has_item else ""
         if self.other_downlinks:
             missed_count = frame_gap - 1 if frame_gap else uplink.frame_counter
             # The former owner can have stopped before its counter read for the previous uplink.
@@ -300,10 +290,6 @@ class RanchReconciler:
         previous_timestamp, previous_receptions = collar.uplink_timestamp, collar.receptions
         if not frame_gap:
             collar.stored = collar.reported_transfer = None  # Sequences of frame counters have no order.
-        if collar.record.is_escaped and not (
-            0 < frame_gap <= MAX_PROVEN_FRAME_GAP and uplink.received_at >= previous_timestamp
-        ):
-            collar.observation.needs_challenge = True
         collar.apply_uplink(uplink, report, received_at)
         self._dispatcher.record_uplink(collar, uplink, frame_gap, uplink.received_at - previous_timestamp)
         self.link_survey.record_uplink(collar, frame_gap)
@@ -312,7 +298,8 @@ class RanchReconciler:
         if report is None:
             return
         self.unverified_versions.record_report(collar, report)
-        observe_latest_report(collar, uplink, report, now, frame_gap)  # The position decides on a handover.
+        # The position decides on a handover.
+        collar.tracker.observe_report(collar, uplink, report, now, frame_gap)
         has_groups = collar.capabilities.groups
         setup = self.groups.apply_report(collar, uplink.queue_address, now) if has_groups else None
         delivery = self._dispatcher.update_delivery(collar, previous_timestamp)

@@ -11,8 +11,8 @@ from cuesta.node.runtime.batching import Batcher
 from cuesta.node.webhooks.pending import build_store_error
 from cuesta.protocol.records import ContainmentReport, ReceiptClaim
 from cuesta.protocol.report import Report
-from cuesta.reconciler.collars.reports import build_claims, list_receipts, read_report
-from cuesta.reconciler.collars.retired import observe_retired_report
+from cuesta.reports.reading import build_claims, list_receipts, read_report
+from cuesta.reports.trackers import observe_retired_report
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.storage.connection.database import Database
 from cuesta.storage.delivery.claims import record_claims

@@ -9,6 +9,7 @@ from math import ceil
 from zlib import crc32
 
 from cuesta.domain.clock import Clock
+from cuesta.domain.timestamps import convert_timestamp
 from cuesta.integrations.errors import NetworkServerError
 from cuesta.lorawan.events import NetworkEvent, Uplink
 from cuesta.lorawan.server_records import DownlinkCounters
@@ -17,7 +18,6 @@ from cuesta.node.ranches.registry import Ranches
 from cuesta.node.runtime.batching import Batcher
 from cuesta.reconciler.airtime.devices import CounterRead
 from cuesta.reconciler.airtime.other_downlinks import OtherDownlinks
-from cuesta.reconciler.collars.uplink_order import convert_timestamp
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.service.runtime.tasks import BackgroundTasks
 

@@ -8,7 +8,7 @@ from uuid import uuid4
 
 from cuesta.domain.airtime import LEASE_CHARGE_DURATION_S, LEASE_DURATION_S
 from cuesta.domain.clock import Clock
-from cuesta.domain.report_order import MAX_WEBHOOK_LATENCY_S
+from cuesta.domain.timestamps import MAX_WEBHOOK_LATENCY_S
 from cuesta.node.ranches.registry import Ranches
 from cuesta.node.runtime.batching import Batcher
 from cuesta.reconciler.airtime.ledger import RESERVE_FRACTION, AirtimeAccount

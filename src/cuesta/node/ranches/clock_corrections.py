@@ -6,7 +6,7 @@ from contextlib import suppress
 from cuesta.domain.clock import Clock
 from cuesta.domain.clock_leads import MIN_STEP_S, ClockLead, ClockSegment, find_clock_lead
 from cuesta.node.ranches.registry import Ranches
-from cuesta.reconciler.collars.uplink_order import correct_order_times
+from cuesta.reports.trackers import correct_order_times
 from cuesta.service.logs import logger
 from cuesta.service.runtime.clock import MAX_SKEW_S, VerifiedClock
 from cuesta.storage.connection.database import Database

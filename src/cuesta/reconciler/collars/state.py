@@ -4,12 +4,12 @@ from collections.abc import Iterable
 from copy import copy
 from operator import attrgetter
 
-from msgspec import Struct, field, structs
+from msgspec import structs
 
 from cuesta.lorawan.events import Reception, Uplink
 from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES, NO_CAPABILITIES, Capabilities
-from cuesta.protocol.fence import Assignment, Fence
-from cuesta.protocol.fragment import LOW_POWER_REPORT_COUNT, POWER_REDUCTION_DB, PollHint, Transfer
+from cuesta.protocol.fence import Assignment
+from cuesta.protocol.fragment import LOW_POWER_REPORT_COUNT, POWER_REDUCTION_DB, PollHint
 from cuesta.protocol.records import ClaimResult, CollarRecord, Condition, Contact, ReceiptClaim
 from cuesta.protocol.report import (
     NO_TRANSFER,
@@ -23,9 +23,10 @@ from cuesta.protocol.report import (
 )
 from cuesta.protocol.reporter import FULL_REPORT_INTERVAL_S
 from cuesta.protocol.tags import ReceiptKind
-from cuesta.reconciler.collars.observations import Observation
-from cuesta.reconciler.collars.reports import build_claims, list_receipts
-from cuesta.reconciler.collars.uplink_order import UplinkOrder, decode_order, encode_order
+from cuesta.reports.observations import Observation
+from cuesta.reports.reading import build_claims, list_receipts
+from cuesta.reports.trackers import encode_order, load_tracker
+from cuesta.reports.tracking import ObservedCollar
 
 _MIN_CONTACT_INTERVAL_S = 1e-6  # The database keeps the contact with the highest time.
 _NO_COUNTERS = range(0)
@@ -36,15 +37,9 @@ _get_gateway_id = attrgetter("gateway_id")
 _get_preference = attrgetter("rank", "signal_dbm")
 
 
-class CollarState(Struct, gc=False):
-    record: CollarRecord
-    owned_since: float
-    last_seen_at: float = 0.0  # This time never decreases.
+class CollarState(ObservedCollar, gc=False):
     plan_time: float = 0.0  # This is the highest reading of the backend's clock, which decides what is due.
-    order: UplinkOrder = field(default_factory=UplinkOrder)
     uplink_at: float = 0.0  # This is the time of the latest uplink that this node accepted.
-    # This is the time of the latest accepted uplink on the network server's clock.
-    uplink_timestamp: float = 0.0
     uplink_interval_s: float = 0.0
     timestamp_age_s: float = 0.0  # The latest uplink arrived with this age, or with 0 if it was prompt.
     is_webhook_late: bool = False  # The latest webhook arrived after the receive windows had closed.
@@ -58,12 +53,9 @@ class CollarState(Struct, gc=False):
     frequency_hz: int = 0
     spreading_factor: int = 0
     bandwidth_hz: int = 0
-    active: ActiveSection | None = None
     # This counts the consecutive latest reports that lack the active section.
     reports_without_active: int = 0
     progress: TransferSection = NO_TRANSFER
-    # This is the transfer of the latest report that had a progress section.
-    reported_transfer: Transfer | None = None
     stored: Receipt | None = None
     status: StatusSection | None = None  # This is None unless the collar has reported in protocol 2.
     is_status_outdated: bool = False  # A small report has shown another active version since `status`.
@@ -72,7 +64,6 @@ class CollarState(Struct, gc=False):
     is_protocol_known: bool = False  # This is set by a whole protocol 1 report, or by a stored contact.
     duration_without_status_s: float = 0.0  # This excludes silence and partial transfers.
     max_fragment_bytes: int = MAX_DOWNLINK_BYTES  # This is lower if the fragments must fit group frames too.
-    observation: Observation = field(default_factory=Observation)
     is_malformed: bool = False
     status_hash: int = 0  # `UnsavedContacts` detects a change of the status by this value.
     late_since: float = 0.0  # This is the time of the first report that showed a due move as not active.
@@ -129,12 +120,6 @@ class CollarState(Struct, gc=False):
         active_version, newest_version = self.active_version, self.newest_version
         return [item for item in self.record.assignments if active_version < item.version <= newest_version]
 
-    def find_fence(self, version: int) -> Fence | None:
-        if version == self.record.confirmed_version:
-            return self.record.confirmed_fence
-        assignments = self.record.assignments + self.record.superseded
-        return next((item.fence for item in assignments if item.version == version), None)
-
     def update_record(self, record: CollarRecord) -> None:
         """Replace the record. It may have been read before the latest receipt was committed."""
         known = self.record
@@ -152,12 +137,10 @@ class CollarState(Struct, gc=False):
             self.is_protocol_known = True
             self.observation = Observation(unsaved_reports=self.observation.unsaved_reports)
             self.announced_capabilities = record.capabilities
-            encoded_order = record.uplink_order
-            self.order = decode_order(encoded_order) if encoded_order else UplinkOrder(record.last_seen_at)
+            self.tracker = load_tracker(record)
         elif not (self.is_protocol_1 or self.announced_capabilities):
             self.announced_capabilities = record.capabilities  # This node has heard no full report.
-        if record.order_lost_at > max(self.last_seen_at, self.order.lost_until):
-            self.order.record_lost_period(self.last_seen_at, record.order_lost_at)
+        self.tracker.update_record(self)
         self.settled_receipts = ()
         self.invalid_receipt = None
 
@@ -201,7 +184,7 @@ class CollarState(Struct, gc=False):
 
     def record_hint(self, hint: PollHint) -> None:
         """Record the hint that answers the latest uplink."""
-        first_counter = self.order.frame_counter + 1
+        first_counter = self.tracker.order.frame_counter + 1
         self.low_power_counters = (
             range(first_counter + hint.acknowledgement_count, first_counter + LOW_POWER_REPORT_COUNT)
             if hint.lowers_power
@@ -316,7 +299,7 @@ class CollarState(Struct, gc=False):
             reported_version=observation.version,
             reported_at=observation.version_reported_at,
             containment_reports=observation.unsaved_reports,
-            inside_reports=self.order.possible_returns,
+            inside_reports=self.tracker.order.possible_returns,
             reported_stored_version=self.stored.version if self.stored else None,
             stored_reported_at=observation.stored_reported_at if self.stored else None,
             gateway_id=reception.gateway_id if reception else None,
@@ -324,8 +307,8 @@ class CollarState(Struct, gc=False):
             received_fragment_count=progress.bitmap.bit_count(),
             fragment_count=transfer.fragment_count if transfer else missing_count,
             condition=Condition.MALFORMED_REPORT if self.is_malformed else condition,
-            uplink_order=encode_order(self.order),
-            uplink_fingerprint=self.order.latest_fingerprint,
+            uplink_order=encode_order(self.tracker.order),
+            uplink_fingerprint=self.tracker.order.latest_fingerprint,
             capabilities=0 if self.is_protocol_1 else capabilities,
             has_valid_time=self.status.has_valid_time if self.status else None,
             handover=observation.handover if self.status else None,

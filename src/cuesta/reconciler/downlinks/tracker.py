@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from msgspec import Struct, structs
 
-from cuesta.domain.report_order import MAX_WEBHOOK_LATENCY_S
+from cuesta.domain.timestamps import MAX_WEBHOOK_LATENCY_S
 from cuesta.lorawan.events import QueueUpdate
 from cuesta.lorawan.multicast import MulticastFrame
 from cuesta.protocol.fragment import PORT

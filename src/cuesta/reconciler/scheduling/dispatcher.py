@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from math import inf
 
 from cuesta.delivery_states import WaitingReason
-from cuesta.domain.report_order import MAX_WEBHOOK_LATENCY_S
+from cuesta.domain.timestamps import MAX_WEBHOOK_LATENCY_S
 from cuesta.lorawan.events import Reception, Uplink
 from cuesta.lorawan.regions import MAX_MAC_COMMAND_BYTES
 from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES

@@ -3,10 +3,11 @@
 from cuesta.domain.schedules import is_due
 from cuesta.protocol.fence import NO_FENCE, Assignment
 from cuesta.protocol.report import TransferState
-from cuesta.reconciler.collars.challenges import build_storage_challenge, may_precede_restore
+from cuesta.reconciler.collars.challenges import build_storage_challenge
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.transfers.handover_forms import depends_on_active_version, find_missed_step
 from cuesta.reconciler.transfers.lost_moves import may_follow_lost_move
+from cuesta.reports.liveness import may_precede_restore
 
 _ACTIVATION_TOLERANCE_S = 60.0
 # A long plan is topped up only once this fraction of the collar's plan is free, several moves per downlink.

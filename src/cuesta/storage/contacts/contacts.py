@@ -7,8 +7,8 @@ from operator import attrgetter
 from asyncpg import Record
 from msgspec import structs
 
-from cuesta.domain.report_order import MAX_WEBHOOK_LATENCY_S
 from cuesta.domain.status import SILENCE_S
+from cuesta.domain.timestamps import MAX_WEBHOOK_LATENCY_S
 from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.records import Contact, ContainmentReport
 from cuesta.protocol.report import Containment, HandoverState

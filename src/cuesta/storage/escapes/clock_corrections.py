@@ -3,8 +3,8 @@
 from collections.abc import Callable, Iterator
 
 from cuesta.domain.clock_leads import MIN_STEP_S, ClockLead
-from cuesta.domain.report_order import MAX_WEBHOOK_LATENCY_S
 from cuesta.domain.status import SILENCE_S
+from cuesta.domain.timestamps import MAX_WEBHOOK_LATENCY_S
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, Connection, Database
 from cuesta.storage.escapes.escapes import correct_escape_times
 from cuesta.storage.ranches.transactions import write_ranch

@@ -8,12 +8,12 @@ from typing import Any
 import msgspec
 
 from cuesta.domain.clock_leads import ClockLead
-from cuesta.domain.escapes import ContainmentLog, Escape
-from cuesta.domain.report_order import MAX_WEBHOOK_DELAY_S
-from cuesta.domain.report_placement import get_earliest_time
+from cuesta.domain.timestamps import MAX_WEBHOOK_DELAY_S
 from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.records import ContainmentReport
 from cuesta.protocol.report import Containment
+from cuesta.reports.legacy.escape_log import ContainmentLog, Escape
+from cuesta.reports.legacy.placement import get_earliest_time
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.ranches.event_log import NewEvent
 

@@ -3,8 +3,8 @@
 from collections.abc import Collection, Mapping, Sequence
 from typing import Literal, NamedTuple
 
-from cuesta.domain.report_order import is_delayed_walk
 from cuesta.domain.status import SILENCE_S
+from cuesta.domain.timestamps import is_delayed_walk
 from cuesta.protocol.records import ContainmentReport
 from cuesta.protocol.report import Containment
 from cuesta.storage.collars.collar_states import REPORTED_CONTAINMENT

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from asyncpg import Record
 from msgspec import structs
 
-from cuesta.domain.report_order import MAX_WEBHOOK_LATENCY_S, have_equal_ages
+from cuesta.domain.timestamps import MAX_WEBHOOK_LATENCY_S, have_equal_ages
 from cuesta.protocol.fence import NO_FENCE, Fence, convert_to_degrees
 from cuesta.protocol.records import ContainmentReport
 from cuesta.protocol.report import Containment

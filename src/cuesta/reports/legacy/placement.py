@@ -1,7 +1,7 @@
 """Chooses a report's time in its collar's log: the one that needs the fewest faults to explain.
 
 The result is an estimate, and ends no escape by itself. A report that it leaves ambiguous proves nothing
-and, if it is an escaped one, needs a proven successor (`cuesta.domain.report_order`).
+and, if it is an escaped one, needs a proven successor (`report_order`).
 """
 
 import math
@@ -11,18 +11,16 @@ from typing import NamedTuple
 
 from msgspec import structs
 
-from cuesta.domain.report_order import (
-    MAX_WEBHOOK_DELAY_S,
-    MAX_WEBHOOK_LATENCY_S,
+from cuesta.domain.timestamps import MAX_WEBHOOK_DELAY_S, MAX_WEBHOOK_LATENCY_S, have_equal_ages
+from cuesta.protocol.records import Arrival, ContainmentReport
+from cuesta.reports.legacy.report_order import (
     fits_between,
     get_frame_gap,
-    have_equal_ages,
     is_ambiguous,
     is_near_successor,
     is_ordered,
     is_successor,
 )
-from cuesta.protocol.records import Arrival, ContainmentReport
 
 # Each cost is proportional to the negative logarithm of a rough probability (journal/undecidable-order.md).
 _FAULT_COST = 1.0  # This is the cost of a rejoin, a counter reset, a clock step or a replay.

@@ -5,32 +5,27 @@ The report is observed by the owner's rules, from the collar's last contact. Tha
 
 from msgspec import structs
 
-from cuesta.domain.report_order import MAX_WEBHOOK_LATENCY_S
+from cuesta.domain.timestamps import MAX_WEBHOOK_LATENCY_S
 from cuesta.lorawan.events import Uplink
 from cuesta.protocol.records import ContainmentReport
 from cuesta.protocol.report import Report
 from cuesta.protocol.retirement_records import Retirement
-from cuesta.reconciler.collars.observing import (
-    detect_slow_clock,
-    observe_earlier_report,
-    observe_latest_report,
-)
-from cuesta.reconciler.collars.state import CollarState
+from cuesta.reports.legacy.tracker import LegacyTracker
+from cuesta.reports.tracking import ObservedCollar
 
 
-def observe_retired_report(
-    retirement: Retirement, uplink: Uplink, report: Report, now: float
+def observe_report(
+    tracker: LegacyTracker, retirement: Retirement, uplink: Uplink, report: Report, now: float
 ) -> list[ContainmentReport]:
     """Return the entries for the collar's log: none, or that of `report` and the possible returns."""
     # Another late report can start an escape, so every report is logged as it is during one.
     record = structs.replace(retirement.record, is_escaped=True)
-    collar = CollarState(record, owned_since=retirement.retired_at)
-    collar.update_record(record)
+    collar = ObservedCollar(record, retirement.retired_at, tracker, record.last_seen_at)
     collar.observation.position = retirement.position
-    order = collar.order
+    order = tracker.order
 
     # The age of the last contact's timestamp is a delay or a slow clock. Without proof, it is a delay.
-    detect_slow_clock(collar, report, uplink.received_at, now)
+    tracker.detect_slow_clock(collar, report, uplink.received_at, now)
     earliest_time = uplink.received_at + order.clock_offset_s
     latest_time = earliest_time + (record.last_seen_at - order.reported_at if order.reported_at else 0)
     if earliest_time > retirement.retired_at:  # The offset can be from a delay of over an hour.
@@ -44,12 +39,12 @@ def observe_retired_report(
         return []
 
     if (frame_gap := order.accept_uplink(uplink, retirement.retired_at)) is None:
-        observe_earlier_report(collar, uplink, report, retirement.retired_at)
+        tracker.observe_earlier_report(collar, uplink, report, retirement.retired_at)
     else:
         if order.precedes_latest(uplink.received_at):  # The clock has stepped back by an unknown duration.
             latest_time = now
-        observe_latest_report(collar, uplink, report, sent_at, frame_gap)
+        tracker.observe_report(collar, uplink, report, sent_at, frame_gap)
     entries = list(collar.observation.unsaved_reports)
     if latest_time > retirement.retired_at:
-        entries = [structs.replace(each, is_time_estimated=True) for each in entries]
+        entries = [structs.replace(entry, is_time_estimated=True) for entry in entries]
     return [*order.possible_returns, *entries] if entries else []

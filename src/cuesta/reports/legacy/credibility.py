@@ -8,30 +8,29 @@ from cuesta.lorawan.events import Uplink
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.records import CollarRecord
 from cuesta.protocol.report import Report
-from cuesta.reconciler.collars.state import CollarState
+from cuesta.reports.legacy.uplink_order import UplinkOrder
 
 # The score rises with each malformed payload and falls with each other one. A new session raises 0 to 1.
 _MAX_SCORE = 3
 
 
 def filter_latest_report(
-    collar: CollarState, uplink: Uplink, report: Report | None, is_new_session: bool
+    order: UplinkOrder, record: CollarRecord, uplink: Uplink, report: Report | None, is_new_session: bool
 ) -> Report | None:
-    """Return the credible part of the report of an uplink that `collar.order` has just accepted."""
-    order = collar.order
+    """Return the credible part of the report of an uplink that `order` has just accepted."""
     if is_new_session:
         order.malformed_score = max(order.malformed_score, 1)
     if report is None:
         order.malformed_score = min(order.malformed_score + (uplink.port == PORT), _MAX_SCORE)
     elif order.malformed_score:
-        credible_report = filter_report(collar, report)
+        credible_report = filter_report(order, record, report)
         order.malformed_score = 0 if credible_report is report else order.malformed_score - 1
         return credible_report
     return report
 
 
-def filter_report(collar: CollarState, report: Report) -> Report | None:
-    score, record = collar.order.malformed_score, collar.record
+def filter_report(order: UplinkOrder, record: CollarRecord, report: Report) -> Report | None:
+    score = order.malformed_score
     if not score or _names_known_version(record, report):
         return report
     if score > 1:
@@ -47,7 +46,7 @@ def filter_report(collar: CollarState, report: Report) -> Report | None:
 
 def _names_known_version(record: CollarRecord, report: Report) -> bool:
     versions = {record.confirmed_version, record.stored_version, record.reported_version}
-    versions.update(each.version for each in record.assignments + record.superseded)
+    versions.update(move.version for move in record.assignments + record.superseded)
     if report.active:
         return report.active.receipt.version in {0, *versions}
     return report.stored is not None and report.stored.version in versions - {0}

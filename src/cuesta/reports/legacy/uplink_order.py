@@ -8,11 +8,10 @@ collar or a replay. It counts as a restart once enough such uplinks arrive as on
 
 from zlib import crc32
 
-import msgspec
 from msgspec import Struct
 
 from cuesta.domain.clock_leads import ClockLead
-from cuesta.domain.report_order import MAX_WEBHOOK_DELAY_S, MAX_WEBHOOK_LATENCY_S, MIN_RESTART_DURATION_S
+from cuesta.domain.timestamps import MAX_WEBHOOK_DELAY_S, MAX_WEBHOOK_LATENCY_S, MIN_RESTART_DURATION_S
 from cuesta.lorawan.events import Uplink
 from cuesta.protocol.records import MAX_FRAME_GAP, ContainmentReport
 
@@ -97,6 +96,15 @@ class UplinkOrder(Struct, gc=False, array_like=True):
             (end - start if start else _DEFAULT_LOST_DURATION_S) / _MIN_UPLINK_INTERVAL_S
         )
         self.max_lost_frame_counter = self.max_frame_counter + self.lost_frame_count
+
+    def correct_times(self, lead: ClockLead, now: float) -> None:
+        reported_at = lead.correct_time(self.reported_at, now)
+        self.clock_offset_s += reported_at - self.reported_at
+        self.reported_at = reported_at
+        self.escaped_at = lead.correct_time(self.escaped_at, now)
+        self.provisional_until = min(self.provisional_until, int(now + MIN_RESTART_DURATION_S))
+        self.possible_returns = tuple(lead.correct_report(report, now) for report in self.possible_returns)
+        self.candidate, self.next_return_at = None, 0
 
     def is_latest(self, uplink: Uplink) -> bool:
         """Return whether `uplink` is a copy or a duplicate of the latest accepted one."""
@@ -206,25 +214,3 @@ class UplinkOrder(Struct, gc=False, array_like=True):
 
 def _compute_fingerprint(uplink: Uplink, session: int) -> bytes:
     return crc32(uplink.payload, session ^ uplink.frame_counter).to_bytes(_FINGERPRINT_BYTES)
-
-
-encode_order = msgspec.msgpack.Encoder().encode
-decode_order = msgspec.msgpack.Decoder(UplinkOrder).decode
-
-
-def correct_order_times(encoded_order: bytes, lead: ClockLead, now: float) -> bytes:
-    """Return `encoded_order` without the future times that a clock with `lead` has given it."""
-    order = decode_order(encoded_order)
-    reported_at = lead.correct_time(order.reported_at, now)
-    order.clock_offset_s += reported_at - order.reported_at
-    order.reported_at = reported_at
-    order.escaped_at = lead.correct_time(order.escaped_at, now)
-    order.provisional_until = min(order.provisional_until, int(now + MIN_RESTART_DURATION_S))
-    order.possible_returns = tuple(lead.correct_report(each, now) for each in order.possible_returns)
-    order.candidate, order.next_return_at = None, 0
-    return encode_order(order)
-
-
-def convert_timestamp(timestamp: float, now: float) -> float:
-    """Return an uplink's time on the backend's clock: its `timestamp` if that is plausible, else `now`."""
-    return timestamp if now - MAX_WEBHOOK_LATENCY_S <= timestamp <= now else now

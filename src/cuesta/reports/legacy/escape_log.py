@@ -15,14 +15,15 @@ from operator import attrgetter
 from msgspec import structs
 
 from cuesta.domain.clock_leads import ClockLead
-from cuesta.domain.report_order import (
+from cuesta.domain.timestamps import MAX_WEBHOOK_DELAY_S, MAX_WEBHOOK_LATENCY_S, have_equal_ages
+from cuesta.protocol.fence import Point
+from cuesta.protocol.records import Arrival, ContainmentReport
+from cuesta.reports.legacy.placement import find_predecessor, place_report
+from cuesta.reports.legacy.report_order import (
     MAX_PROVEN_FRAME_GAP,
-    MAX_WEBHOOK_DELAY_S,
-    MAX_WEBHOOK_LATENCY_S,
     fits_between,
     get_frame_gap,
     has_certain_order,
-    have_equal_ages,
     is_ambiguous,
     is_certain_successor,
     is_in_sequence,
@@ -32,9 +33,6 @@ from cuesta.domain.report_order import (
     is_proven_later,
     is_successor,
 )
-from cuesta.domain.report_placement import find_predecessor, place_report
-from cuesta.protocol.fence import Point
-from cuesta.protocol.records import Arrival, ContainmentReport
 
 _MAX_REPORT_INTERVAL_S = 360.0  # This is the idle interval, its jitter and a margin.
 _MIGRATED_SESSION = -1  # Releases before 0.3.0 stored no session or frame counter of an escape.

@@ -5,13 +5,9 @@ The owner's choice of the latest uplink and the log of escapes both use these li
 
 from itertools import pairwise
 
+from cuesta.domain.timestamps import MAX_WEBHOOK_LATENCY_S, MIN_RESTART_DURATION_S
 from cuesta.protocol.records import MAX_FRAME_GAP, Arrival, ContainmentReport
-from cuesta.protocol.report import Containment
 
-MAX_WEBHOOK_LATENCY_S = 5.0  # This includes the skew of synchronised clocks.
-MAX_WEBHOOK_DELAY_S = 3600.0  # A live uplink with an older timestamp shows a wrong clock, not a backlog.
-# Retried webhooks also keep pace with the backend's clock, but a live uplink soon interrupts them.
-MIN_RESTART_DURATION_S = 540.0  # This is two idle report intervals minus their jitter.
 _MIN_LIVE_DURATION_S = 2 * MIN_RESTART_DURATION_S  # Ending an escape must tolerate more lost uplinks.
 # After a longer gap, a higher counter can be an old one from before a counter reset that went unnoticed.
 MAX_PROVEN_FRAME_GAP = 4
@@ -22,23 +18,8 @@ def is_ambiguous(report: ContainmentReport) -> bool:
     return report.arrival not in (Arrival.HIGHEST, Arrival.OLD)
 
 
-def is_delayed_walk(report: ContainmentReport) -> bool:
-    """Return whether `report` is `NOT_ENTERED`, and so late that no saved contact may show its time."""
-    return (
-        report.containment is Containment.NOT_ENTERED
-        and not report.is_time_estimated
-        and MAX_WEBHOOK_LATENCY_S < report.arrived_at - report.reported_at < MAX_WEBHOOK_DELAY_S
-    )
-
-
 def is_in_sequence(earlier: ContainmentReport, later: ContainmentReport) -> bool:
     return get_frame_gap(earlier, later) > 0 and later.timestamp >= earlier.timestamp
-
-
-def have_equal_ages(first: ContainmentReport, second: ContainmentReport) -> bool:
-    """Return whether the timestamps were equally old on arrival, as those of a wrong clock are."""
-    drift_s = second.arrived_at - first.arrived_at - (second.timestamp - first.timestamp)
-    return abs(drift_s) <= MAX_WEBHOOK_LATENCY_S
 
 
 def has_certain_order(report: ContainmentReport) -> bool:

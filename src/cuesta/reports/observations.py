@@ -1,7 +1,5 @@
 """What a collar has reported about its animal: its position, its containment and each escape."""
 
-from math import inf
-
 from msgspec import Struct
 
 from cuesta.protocol.fence import Point
@@ -24,19 +22,9 @@ class Observation(Struct, gc=False):
     version_reported_at: float | None = None
     stored_reported_at: float = 0.0  # A small report has either the active version or the stored one.
     containment: Containment | None = None
-    # These are the arrival time and the frame counter of the first report that this node has accepted.
-    first_arrived_at: float = 0.0
-    first_frame_counter: int = 0
-    # This node has accepted a report for each of these frame counters. The last is that of the latest report.
-    consecutive_counters: range = range(0)
-    live_since: float = inf  # This is the time of the first answer to a challenge after a restore.
+    first_arrived_at: float = 0.0  # The arrival time of the first report that this node has accepted
     delay_s: float = 0.0  # This is the time from the latest report's timestamp to the arrival of its webhook.
     unsaved_reports: tuple[ContainmentReport, ...] = ()
-    # This is the digest of an inside report that can end an escape which another node has committed.
-    unchecked_return: int | None = None
-    unenforced_version: int = 0  # This version's first `NOT_ENTERED` report has become a possible return.
-    # The frame counters cannot end the escape in progress, so an inside report gets a challenge.
-    needs_challenge: bool = False
     discarded_position: Point | None = None  # This is the latest fix, if it was discarded.
     fault_score: int = 0  # The score rises with each discarded fix, and falls with each other one.
 
