@@ -42,6 +42,10 @@ class Herd:
         self.roster = self.reconciler.groups.roster
         self.collars = list(self.roster.collars.values())
 
+    def advance(self, until_s):
+        self.run.advance(until_s)
+        return self
+
     def list_labels(self):
         return [collar.status.group_label for collar in self.roster.collars.values()]
 

@@ -65,7 +65,9 @@ class RanchReconciler:
         self.downlinks = DownlinkTracker(settings)
         self.group_frames = GroupFrames(settings, gateways, self.downlinks)
         self._dispatcher = Dispatcher(settings, gateways, self.downlinks)
-        self.groups = GroupCoordinator(settings, self._collars, self._dispatcher.backlog, self.group_frames)
+        self.groups = GroupCoordinator(
+            settings, self._collars, self._dispatcher.backlog, self.group_frames, gateways.table
+        )
         self.estimator = CompletionEstimator(
             settings, self._dispatcher, self.groups, self.link_survey, self._collars
         )

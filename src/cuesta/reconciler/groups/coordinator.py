@@ -16,10 +16,11 @@ from cuesta.protocol.group import Group
 from cuesta.protocol.group_fragment import get_max_unicast_bytes
 from cuesta.protocol.group_records import RanchGroups, Regrouping
 from cuesta.protocol.report import TransferState
+from cuesta.reconciler.airtime.gateways import GatewayTable
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.group_frames import GroupFrames
 from cuesta.reconciler.downlinks.machine import Downlink
-from cuesta.reconciler.groups.coverage import select_group_window
+from cuesta.reconciler.groups.coverage import GroupLinks
 from cuesta.reconciler.groups.demand import GroupDemand
 from cuesta.reconciler.groups.enrollment import Enrollment
 from cuesta.reconciler.groups.formation import Formation
@@ -35,6 +36,8 @@ from cuesta.reconciler.transfers.delivery import Delivery
 _FORMATION_DELAY_S = 2.1 * CYCLE_S
 _REVIEW_INTERVAL_S = 3600.0
 _RETRY_INTERVAL_S = 120.0
+# Unicast is slower for collars that report in bursts, so a member leaves if no gateway covers it for this long.
+_MAX_UNCOVERED_S = 1800.0
 _MAX_REFUSED_FRAME_COUNT = 3  # After this many in a row, the network is assumed to accept none.
 _MAX_CHANGED_GROUP_COUNT = 32  # An edit of more groups takes several calls, so that webhooks run in between.
 
@@ -46,15 +49,16 @@ class GroupCoordinator:
         collars: Mapping[str, CollarState],
         backlog: Backlog,
         frames: GroupFrames,
+        gateways: GatewayTable,
     ) -> None:
         self.roster = Roster(REGIONS[settings.region], collars)
-        self._window = select_group_window(settings)
+        self._links = GroupLinks(settings, gateways)
         self.is_supported = True  # The caller clears this flag if the configuration rules out group frames.
         self.wakeup_at = inf
         self._is_configured = settings.group_delivery
         self._backlog = backlog
         self._frames = frames
-        self._formation = Formation(settings, self.roster, self._window)
+        self._formation = Formation(settings, self.roster, self._links)
         self._enrollment = Enrollment()
         self._trials = Trials()
         self._senders: dict[GroupState, GroupSender] = {}
@@ -204,13 +208,20 @@ class GroupCoordinator:
     def _start_sender(self, state: GroupState, now: float) -> GroupSender | None:
         if state not in self._senders and self.can_send(now) and self.roster.is_key_trusted(state):
             demand = GroupDemand(state, self._backlog.by_collar)
-            self._senders[state] = GroupSender(state, self.roster, demand, self._frames, self._window, now)
+            self._senders[state] = GroupSender(state, self.roster, demand, self._frames, self._links, now)
             self.wakeup_at = min(self.wakeup_at, self._senders[state].decision_at)
         return self._senders.get(state)
 
     def _select_setup(self, collar: CollarState, now: float) -> bytes | None:
         member = self.roster.members.get(collar.record.dev_eui)
-        if self._is_enabled(now) and member and now >= member.suspended_until:
+        if member:
+            is_covered = self._links.is_covered(collar, now)
+            member.uncovered_since = inf if is_covered else min(member.uncovered_since, now)
+        if (
+            self._is_enabled(now)
+            and member
+            and member.suspended_until <= now < member.uncovered_since + _MAX_UNCOVERED_S
+        ):
             state = self.roster.get_state(member)
             if state.has_session or member.has_joined(collar):
                 setup = self._enrollment.build_setup(collar, member.membership, now)
@@ -221,7 +232,7 @@ class GroupCoordinator:
                 return None
             # The network refuses the new session, and the collar must not keep a retired key meanwhile.
             return self._enrollment.build_setup(collar, None, now)
-        if self._is_enabled(now) and not member and self._formation.can_join(collar):
+        if self._is_enabled(now) and not member and self._formation.can_join(collar, now):
             self._formation_at = min(self._formation_at, now + _FORMATION_DELAY_S)
         # A retired key is deleted at once, because each change of owner postpones the next group.
         return self._enrollment.build_setup(collar, None, now)

@@ -1,12 +1,13 @@
 """Predicts which collars a gateway's group frame reaches, including collars that it did not hear."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from functools import lru_cache
 from statistics import fmean
 
 from cuesta.lorawan.events import PathRank, Reception
 from cuesta.lorawan.regions import REGIONS
 from cuesta.lorawan.sensitivity import GATEWAY_SENSITIVITY_DBM
+from cuesta.reconciler.airtime.gateways import GatewayTable
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.links.windows import Window, find_window
 from cuesta.reconciler.settings import DeliverySettings
@@ -27,35 +28,35 @@ def select_group_window(settings: DeliverySettings) -> Window:
     return next((window for window in windows if window.threshold_dbm <= weakest_uplink_dbm), windows[-1])
 
 
-def list_gateway_ids(collars: Iterable[CollarState]) -> list[str]:
-    """List the gateways that heard any of `collars`, and that can transmit at an absolute time."""
-    return sorted(
-        {
-            reception.gateway_id
-            for collar in collars
+class GroupLinks:
+    """Selects the gateways that can send group frames at a given time."""
+
+    def __init__(self, settings: DeliverySettings, gateways: GatewayTable) -> None:
+        self.window = select_group_window(settings)
+        self.gateways = gateways
+
+    def is_covered(self, collar: CollarState, now: float) -> bool:
+        """Return whether one of the gateways that heard `collar` covers it."""
+        return any(
+            self._is_usable(reception, now) and self.window.predict_success(reception) >= MIN_COVERED_SUCCESS
             for reception in collar.receptions
-            if _can_send_group_frames(reception)
-        }
-    )
+        )
 
+    def build_coverage(self, collars: Sequence[CollarState], now: float) -> "Coverage":
+        receptions = (reception for collar in collars for reception in collar.receptions)
+        gateway_ids = {reception.gateway_id for reception in receptions if self._is_usable(reception, now)}
+        return Coverage(self.window, collars, sorted(gateway_ids))
 
-def is_covered(window: Window, collar: CollarState) -> bool:
-    """Return whether one of the gateways that heard `collar` covers it."""
-    return any(
-        _can_send_group_frames(reception) and window.predict_success(reception) >= MIN_COVERED_SUCCESS
-        for reception in collar.receptions
-    )
-
-
-def _can_send_group_frames(reception: Reception) -> bool:
-    return reception.has_gps_time and reception.rank > PathRank.FORWARDED
+    def _is_usable(self, reception: Reception, now: float) -> bool:
+        support = self.gateways[reception.gateway_id].group_frames
+        return reception.rank > PathRank.FORWARDED and support.is_available(now)
 
 
 class Coverage:
     """The links between collars that are close to each other and the gateways that heard any of them."""
 
-    def __init__(self, window: Window, collars: Sequence[CollarState]) -> None:
-        self.gateway_ids = list_gateway_ids(collars)
+    def __init__(self, window: Window, collars: Sequence[CollarState], gateway_ids: list[str]) -> None:
+        self.gateway_ids = gateway_ids
         self._window = window
         self._collars = collars
         self._unheard_successes: dict[tuple[str, str], float] = {}

@@ -19,9 +19,8 @@ from cuesta.protocol.slots import SLOT_DURATIONS_MS
 from cuesta.protocol.tags import KEY_BYTES
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.groups.burst_layout import BurstLayout
-from cuesta.reconciler.groups.coverage import Coverage, is_covered
+from cuesta.reconciler.groups.coverage import GroupLinks
 from cuesta.reconciler.groups.roster import GroupState, Roster
-from cuesta.reconciler.links.windows import Window
 from cuesta.reconciler.settings import DeliverySettings
 
 WINDOW_TOLERANCE_MS = 20
@@ -42,21 +41,22 @@ _Steps = Generator[None, None, _Result]
 
 
 class Formation:
-    def __init__(self, settings: DeliverySettings, roster: Roster, window: Window) -> None:
+    def __init__(self, settings: DeliverySettings, roster: Roster, links: GroupLinks) -> None:
         # This is the queue address of the latest uplink. It identifies the server's application.
         self.queue_address = ""
         self._roster = roster
-        self._window = window
+        self._links = links
+        self._window = links.window
         self._layout = BurstLayout(settings)
 
-    def can_join(self, collar: CollarState) -> bool:
+    def can_join(self, collar: CollarState, now: float) -> bool:
         return bool(
             collar.capabilities.groups
             and collar.record.herd_id
             and collar.has_reliable_clock
             and collar.spreading_factor in SLOT_DURATIONS_MS
             and self._layout.get_max_member_count(collar.spreading_factor)
-            and is_covered(self._window, collar)
+            and self._links.is_covered(collar, now)
         )
 
     def plan_regrouping(self, now: float, random: Random, may_form: bool) -> _Steps[Regrouping | None]:
@@ -106,7 +106,9 @@ class Formation:
                 outgrown.append(state)
             elif now - state.record.created_at < _MIN_LIFETIME_S:
                 continue
-            elif not self._fits_radio(state, [collar for collar in collars if self.can_join(collar)]):
+            elif not self._fits_radio(
+                state, [collar for collar in collars if self.can_join(collar, now)], now
+            ):
                 outgrown.append(state)
             elif len(collars) < _SMALL_MEMBER_COUNT:
                 small_by_herd[herd_id].append(state)
@@ -115,10 +117,10 @@ class Formation:
                 outgrown += small_states
         return outgrown
 
-    def _fits_radio(self, state: GroupState, collars: list[CollarState]) -> bool:
+    def _fits_radio(self, state: GroupState, collars: list[CollarState], now: float) -> bool:
         # One spreading factor more only overlaps the next slot, which has another channel.
         max_spreading_factor = state.group.schedule.slot_spreading_factor + 1
-        covered = Coverage(self._window, collars).select_best_covered()
+        covered = self._links.build_coverage(collars, now).select_best_covered()
         fitting_count = sum(collar.spreading_factor <= max_spreading_factor for collar in covered)
         return fitting_count >= _MIN_FITTING_FRACTION * len(collars)
 
@@ -134,9 +136,12 @@ class Formation:
             yield
             if len(herd_collars) > _MAX_BATCH_COLLAR_COUNT:  # The collars of a batch should share gateways.
                 herd_collars.sort(key=lambda each: each.receptions[0].gateway_id if each.receptions else "")
-            batch = list(islice(filter(self.can_join, herd_collars), _MAX_BATCH_COLLAR_COUNT))
+            candidates = (collar for collar in herd_collars if self.can_join(collar, now))
+            batch = list(islice(candidates, _MAX_BATCH_COLLAR_COUNT))
             # A later uplink can change a spreading factor, on which the size of its partition depends.
-            partitions = [(collars, collars[0].spreading_factor) for collars in self._partition_herd(batch)]
+            partitions = [
+                (collars, collars[0].spreading_factor) for collars in self._partition_herd(batch, now)
+            ]
             for collars, spreading_factor in partitions:
                 yield
                 other_records = kept_records + new_records
@@ -171,9 +176,9 @@ class Formation:
             yield
         return ungrouped_by_herd
 
-    def _partition_herd(self, collars: list[CollarState]) -> Iterator[list[CollarState]]:
+    def _partition_herd(self, collars: list[CollarState], now: float) -> Iterator[list[CollarState]]:
         """Yield the fewest groups of similar size that each share a gateway. The slowest member is first."""
-        while covered := Coverage(self._window, collars).select_best_covered():
+        while covered := self._links.build_coverage(collars, now).select_best_covered():
             covered_dev_euis = {collar.record.dev_eui for collar in covered}
             collars = [collar for collar in collars if collar.record.dev_eui not in covered_dev_euis]
             covered.sort(key=lambda collar: -collar.spreading_factor)

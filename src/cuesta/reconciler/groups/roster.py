@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
+from math import inf
 
 from msgspec import Struct
 
@@ -26,6 +27,8 @@ class Member(Struct, gc=False):
     is_tested: bool = False
     failed_test_count: int = 0
     suspended_until: float = 0.0
+    # No gateway that can send group frames has heard the member's reports since this time.
+    uncovered_since: float = inf
 
     def has_joined(self, collar: CollarState) -> bool:
         """Return whether the collar reports in this group's bursts."""

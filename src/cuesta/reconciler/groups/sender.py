@@ -14,11 +14,10 @@ from cuesta.protocol.report import TransferState
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.group_frames import GroupFrames
 from cuesta.reconciler.downlinks.machine import Downlink
-from cuesta.reconciler.groups.coverage import MIN_COVERED_SUCCESS, Coverage
+from cuesta.reconciler.groups.coverage import MIN_COVERED_SUCCESS, Coverage, GroupLinks
 from cuesta.reconciler.groups.demand import GroupDemand, Need
 from cuesta.reconciler.groups.frame_choice import choose_fragment, predict_arrival, predict_gain_s
 from cuesta.reconciler.groups.roster import GroupState, Member, Roster
-from cuesta.reconciler.links.windows import Window
 
 MIN_GAIN_S = 10.0  # A frame must be expected to save this much waiting.
 MEMBERS_PER_RESERVED_ROUND = 3
@@ -34,7 +33,7 @@ class GroupSender:
         roster: Roster,
         demand: GroupDemand,
         frames: GroupFrames,
-        window: Window,
+        links: GroupLinks,
         now: float,
     ) -> None:
         self.state = state
@@ -42,7 +41,8 @@ class GroupSender:
         self.is_finished = False
         self._roster = roster
         self._frames = frames
-        self._window = window
+        self._links = links
+        self._window = links.window
         self._schedule = state.group.schedule
         # A lost receipt costs four minutes. Where slots are scarce, a second one would collide with others.
         self._hint = PollHint(acknowledgement_count=2 if self._schedule.members_per_slot == 1 else 1)
@@ -120,12 +120,13 @@ class GroupSender:
             and not member.has_heard_group(collar)
         ]
 
-    def _build_coverage(self) -> Coverage:
-        return Coverage(self._window, [collar for _, collar in self._roster.iterate_collars(self.state)])
+    def _build_coverage(self, now: float) -> Coverage:
+        collars = [collar for _, collar in self._roster.iterate_collars(self.state)]
+        return self._links.build_coverage(collars, now)
 
-    def _rank_gateways(self, collars: Sequence[CollarState]) -> list[str]:
+    def _rank_gateways(self, collars: Sequence[CollarState], now: float) -> list[str]:
         """List the gateways that cover most of `collars`, the best first."""
-        coverage = self._build_coverage()
+        coverage = self._build_coverage(now)
         counts = {
             gateway_id: sum(coverage.predict_success(collar, gateway_id) for collar in collars)
             for gateway_id in coverage.gateway_ids
@@ -133,9 +134,16 @@ class GroupSender:
         return _rank_keys(counts, MIN_COVERED_SUCCESS * len(collars))
 
     def _reserve_round(self, round_index: int, collars: Sequence[CollarState], now: float) -> bool:
+        reservation = self._reservations.get(round_index)
+        if reservation and not self._links.gateways[reservation.gateway_id or ""].group_frames.is_available(
+            now
+        ):
+            self._frames.cancel_frame(self._reservations.pop(round_index))
         if round_index not in self._reservations:
             window = self._schedule.list_windows(round_index)[0]
-            if downlink := self._reserve_frame(self._rank_gateways(collars), window, MAX_FRAGMENT_BYTES, now):
+            if downlink := self._reserve_frame(
+                self._rank_gateways(collars, now), window, MAX_FRAGMENT_BYTES, now
+            ):
                 self._reservations[round_index] = downlink
         return round_index in self._reservations
 
@@ -175,7 +183,7 @@ class GroupSender:
     def _send_test_frame(self, window: GroupWindow, sender_index: int, now: float) -> Downlink | None:
         if not self._untested:
             return None
-        gateway_ids = self._rank_gateways([collar for _, collar in self._untested])
+        gateway_ids = self._rank_gateways([collar for _, collar in self._untested], now)
         return self._send_payload(gateway_ids, window, sender_index, TEST_FRAME_PAYLOAD, now)
 
     def _send_fragment(self, window: GroupWindow, sender_index: int, now: float) -> Downlink | None:
@@ -191,7 +199,7 @@ class GroupSender:
         payload = build_group_payload(
             self.state.group, member_bitmap, plan, choice.fragment_index, self._hint
         )
-        coverage = self._build_coverage()
+        coverage = self._build_coverage(now)
         gains_s = {each: predict_gain_s(coverage, choice.needs, each) for each in coverage.gateway_ids}
         downlink = self._send_payload(_rank_keys(gains_s, MIN_GAIN_S), window, sender_index, payload, now)
         if downlink and downlink.gateway_id:
