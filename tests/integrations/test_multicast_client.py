@@ -1,6 +1,7 @@
 """The multicast adapters, over sockets, against the simulated servers and collars."""
 
 import contextlib
+from http import HTTPStatus
 
 import pytest
 from msgspec.structs import replace
@@ -12,11 +13,13 @@ from cuesta.integrations.errors import (
     NetworkServerError,
     NetworkServerUnavailableError,
     NotFoundError,
+    RateLimitedError,
 )
 from cuesta.integrations.multicast_client import MulticastClient
 from cuesta.lorawan.events import Uplink
 from cuesta.simulator.run.gateway_broker import serve_gateway_broker
 from cuesta.simulator.run.queue_api import serve_queue_api
+from cuesta.simulator.world.network_server.tts_multicast_devices import MulticastDeviceRegistry
 from tests.support.simulated_group import MEMBER_COUNT, SimulatedGroup
 from tests.support.world import create_driver
 
@@ -127,3 +130,13 @@ def test_error_for_a_malformed_broker_url_omits_the_password(url):
     with pytest.raises(ValueError, match="not of the form") as error:
         parse_broker_url(url)
     assert "secret" not in str(error.value)
+
+
+async def test_existing_session_costs_no_request_for_a_creation(monkeypatch):
+    group = SimulatedGroup()
+    async with connect_client(group) as client:
+        await client.ensure_session("ranch", group.session)
+        monkeypatch.setattr(MulticastDeviceRegistry, "create_record", lambda *_: HTTPStatus.TOO_MANY_REQUESTS)
+        await client.ensure_session("ranch", group.session)
+        with pytest.raises(RateLimitedError):
+            await client.ensure_session("ranch", replace(group.session, address=1))

@@ -95,7 +95,7 @@ def test_untrusted_key_is_in_no_setup_while_its_retirement_is_unsaved(herd):
 def test_members_delete_a_retired_key_although_the_network_refuses_new_sessions(herd, monkeypatch):
     def refuse_session(state):
         if state.needs_session:
-            herd.reconciler.groups.record_refusal(EPOCH + herd.run.cell.time_s)
+            herd.reconciler.groups.record_session_failure(EPOCH + herd.run.cell.time_s)
 
     monkeypatch.setattr(GroupState, "record_session", refuse_session)
     state = next(iter(herd.roster.groups.values()))
@@ -192,3 +192,8 @@ def test_uplinks_between_the_steps_of_a_regrouping_leave_it_valid(herd):
         collar.receptions = ()
     assert list(iterator) == [expected]
     assert expected.new_records
+
+
+def test_failed_request_for_a_session_leaves_other_groups_in_service(herd):
+    herd.advance(-1).reconciler.groups.record_session_failure(EPOCH + 300)
+    assert herd.deliver_edit().groups.assignment_count == COLLAR_COUNT

@@ -35,13 +35,19 @@ class TtsMulticastApi:
         self._api = TtsApi(url, key, timeout_s)
 
     async def ensure_session(self, session: MulticastSession) -> None:
-        """Create the missing records. Writing an existing one again would reset its frame counter."""
+        """Create the missing records. Writing an existing one again would reset its frame counter.
+
+        The server can limit the rate of creations for each API key, so no needless one is requested.
+        """
         application_id = _get_application_id(session)
         device_id = _get_device_id(session)
         ids = {"device_id": device_id}
         with _explain_missing_rights():
-            with suppress(AlreadyExistsError):
-                await self._api.create_device_record("", application_id, ids, {"name": "Cuesta collar group"})
+            if not await self._has_record("", session):
+                with suppress(AlreadyExistsError):
+                    await self._api.create_device_record(
+                        "", application_id, ids, {"name": "Cuesta collar group"}
+                    )
             if not await self._has_record("ns/", session):
                 record = await self._build_network_record(session)
                 await self._api.create_device_record("ns/", application_id, ids, record)

@@ -94,7 +94,7 @@ class GroupRunner:
         except StoreUnavailableError as error:
             self._tasks.record_failure("save_groups", error, ranch_id=ranch.ranch_id)
         except NetworkServerError as error:
-            groups.record_refusal(now)
+            groups.record_session_failure(now)
             self._refusal_warning.log(ranch_id=ranch.ranch_id, reason=str(error))
         finally:
             self._maintained_ranch_ids.remove(ranch.ranch_id)

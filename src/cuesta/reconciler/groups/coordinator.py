@@ -68,6 +68,7 @@ class GroupCoordinator:
         self._formation_at = inf
         self._refused_frame_count = 0
         self._refused_until = 0.0
+        self._session_retry_at = 0.0
 
     def update_groups(self, ranch_groups: RanchGroups) -> None:
         """Call with every change of the ranch, because any can make a group unusable."""
@@ -163,6 +164,10 @@ class GroupCoordinator:
             self._maintenance_at = inf
         yield regrouping
 
+    def record_session_failure(self, now: float) -> None:
+        """Delay the next request for a session. Groups that have one are not affected."""
+        self._session_retry_at = now + _RETRY_INTERVAL_S
+
     def record_refusal(self, now: float) -> None:
         """Leave all deliveries to unicast for a while, because the network does not send group frames."""
         self._refused_until = now + _RETRY_INTERVAL_S
@@ -201,7 +206,7 @@ class GroupCoordinator:
             self._refused_frame_count = self._refused_frame_count + 1 if downlink.error else 0
             if downlink.error:  # The network server can have lost the session.
                 state.needs_session = True
-                self._request_maintenance(self._refused_until)
+                self._request_maintenance(self._session_retry_at)
             if self._refused_frame_count >= _MAX_REFUSED_FRAME_COUNT:
                 self.record_refusal(now)
 
@@ -227,8 +232,8 @@ class GroupCoordinator:
                 setup = self._enrollment.build_setup(collar, member.membership, now)
                 return setup if setup and self.roster.is_key_trusted(state) else None
             state.needs_session = True
-            self._request_maintenance(self._refused_until)
-            if self.can_send(now) or self.roster.find_joined_member(collar):
+            self._request_maintenance(self._session_retry_at)
+            if now >= self._session_retry_at or self.roster.find_joined_member(collar):
                 return None
             # The network refuses the new session, and the collar must not keep a retired key meanwhile.
             return self._enrollment.build_setup(collar, None, now)
