@@ -98,6 +98,7 @@ class FailureKind(Enum):
     ITEM = "item"  # The server discarded the item, for example because the device has no session.
     GATEWAY = "gateway"  # The gateway transmitted no answer to the uplink.
     EXPIRED = "expired"
+    GROUP_FRAME = "group_frame"  # No gateway accepted a frame for the group of the device.
 
 
 class DownlinkFailed(_DownlinkEvent, frozen=True):

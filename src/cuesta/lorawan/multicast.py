@@ -45,6 +45,9 @@ class MulticastFrame(Struct, frozen=True):
     payload: bytes
     transmit_at: float  # This is the Unix time of the start of the preamble. Gateways resolve milliseconds.
     gateway_ids: tuple[str, ...]
+    # A failure event returns these two. The DevEUI is a member's, and routes the event to the ranch's owner.
+    downlink_id: int = 0
+    dev_eui: str = ""
 
     @property
     def nonce(self) -> FrameNonce:

@@ -13,7 +13,7 @@ from msgspec import Struct, structs
 
 from cuesta.delivery_states import WaitingReason
 from cuesta.domain.timestamps import convert_timestamp
-from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, NetworkEvent, Uplink
+from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, FailureKind, NetworkEvent, Uplink
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.records import ClaimResult, CollarRecord, Contact, ReceiptClaim, StorageLoss
@@ -136,6 +136,8 @@ class RanchReconciler:
         is_charged = False
         if isinstance(event, DownlinkSent):
             is_charged = self._server_events.record_sent(collar, event, now)
+        elif isinstance(event, DownlinkFailed) and event.kind is FailureKind.GROUP_FRAME:
+            self.group_frames.record_failure(event)
         elif isinstance(event, DownlinkFailed):
             self._server_events.record_failure(event)
         else:

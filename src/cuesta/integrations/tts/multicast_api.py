@@ -18,6 +18,7 @@ from cuesta.integrations.errors import (
     PermissionDeniedError,
 )
 from cuesta.integrations.tts.api import DOWNLINK_PRIORITY, TtsApi, validate_identifier
+from cuesta.integrations.tts.correlation import list_group_correlation_ids
 from cuesta.lorawan.data_rate_index import encode_downlink_data_rate
 from cuesta.lorawan.multicast import MulticastFrame, MulticastSession
 
@@ -74,6 +75,7 @@ class TtsMulticastApi:
             "f_cnt": frame.frame_counter,
             "frm_payload": frame.encrypt_payload(),
             "priority": DOWNLINK_PRIORITY,
+            "correlation_ids": list_group_correlation_ids(frame.downlink_id, frame.dev_eui),
             "class_b_c": {
                 "gateways": gateways,
                 "absolute_time": datetime.fromtimestamp(round(frame.transmit_at, 3), UTC),

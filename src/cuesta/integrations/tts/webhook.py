@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from cuesta.integrations import fields
 from cuesta.integrations.errors import WebhookError
-from cuesta.integrations.tts.correlation import find_downlink_id
+from cuesta.integrations.tts.correlation import find_downlink_id, find_member_dev_eui
 from cuesta.lorawan.events import (
     DownlinkFailed,
     DownlinkSent,
@@ -144,14 +144,20 @@ _decode_message = msgspec.json.Decoder(_ApplicationUp, strict=False).decode
 
 
 def parse_webhook(body: bytes, content_type: bytes, query: bytes) -> NetworkEvent | None:
-    """Return the event in `body`; None for another type, a test message, or a device without a DevEUI."""
+    """Return the event in `body`; None for another type, a test message, or a device that is no collar."""
     try:
         message = _decode_message(body)
     except (ValueError, RecursionError) as error:
         raise WebhookError(f"body is not a JSON message of The Things Stack: {error}") from None
     ids = message.end_device_ids
-    if ids.dev_eui is None or message.simulated:
+    if message.simulated:
         return None
+    if ids.dev_eui is None:
+        failure = message.downlink_failed
+        member_dev_eui = failure and find_member_dev_eui(failure.downlink.correlation_ids)
+        if not (failure and member_dev_eui):
+            return None
+        return _convert_failure(member_dev_eui, message, failure, FailureKind.GROUP_FRAME)
     dev_eui = ids.dev_eui.upper()
     if (uplink := message.uplink_message) is not None:
         lora = uplink.settings.data_rate.lora
@@ -176,17 +182,24 @@ def parse_webhook(body: bytes, content_type: bytes, query: bytes) -> NetworkEven
             downlink_id=find_downlink_id(item.correlation_ids),
         )
     if (failure := message.downlink_failed) is not None:
-        return DownlinkFailed(
-            dev_eui,
-            _get_server_time(message.received_at),
-            failure.error.name[:_MAX_REASON_LENGTH],
-            FailureKind.GATEWAY if failure.error.name == "transmission" else FailureKind.ITEM,
-            port=failure.downlink.f_port,
-            downlink_id=find_downlink_id(failure.downlink.correlation_ids),
-        )
+        kind = FailureKind.GATEWAY if failure.error.name == "transmission" else FailureKind.ITEM
+        return _convert_failure(dev_eui, message, failure, kind)
     if message.join_accept is not None:
         return Join(dev_eui)
     return None
+
+
+def _convert_failure(
+    dev_eui: str, message: _ApplicationUp, failure: _DownlinkFailure, kind: FailureKind
+) -> DownlinkFailed:
+    return DownlinkFailed(
+        dev_eui,
+        _get_server_time(message.received_at),
+        failure.error.name[:_MAX_REASON_LENGTH],
+        kind,
+        port=failure.downlink.f_port,
+        downlink_id=find_downlink_id(failure.downlink.correlation_ids),
+    )
 
 
 def _convert_reception(metadata: _RxMetadata) -> Reception:

@@ -6,10 +6,11 @@ that is reserved a minute ahead precedes all unicast.
 
 from collections.abc import Sequence
 
+from cuesta.lorawan.events import DownlinkFailed
 from cuesta.lorawan.multicast import MIN_LEAD_TIME_S, MulticastFrame
 from cuesta.reconciler.airtime.gateways import RanchGateways
 from cuesta.reconciler.airtime.reservation import Transmission, build_reservation
-from cuesta.reconciler.downlinks.machine import Downlink, DownlinkState
+from cuesta.reconciler.downlinks.machine import Downlink, DownlinkState, Signal
 from cuesta.reconciler.downlinks.tracker import DownlinkTracker
 from cuesta.reconciler.links.windows import Window
 from cuesta.reconciler.settings import DeliverySettings
@@ -26,6 +27,7 @@ class GroupFrames:
         self._rx1_delay_s = settings.rx1_delay_s or DeliverySettings.rx1_delay_s
         self._gateways = gateways
         self._tracker = tracker
+        self._submitted: dict[int, Downlink] = {}  # These frames have no result yet. The key is their id.
 
     def has_capacity(
         self, gateway_id: str, window: Window, transmit_at: float, payload_bytes: int, now: float
@@ -88,7 +90,22 @@ class GroupFrames:
                 f"{downlink.payload_bytes} bytes are reserved on {sorted(reserved_ids)}"
             )
         downlink.request = frame
+        self._submitted[downlink.downlink_id] = downlink
         self._tracker.schedule_write(downlink)
+
+    def record_failure(self, event: DownlinkFailed) -> None:
+        """The Things Stack accepts a frame, and then reports if no gateway can transmit it."""
+        downlink = self._submitted.get(event.downlink_id or 0)
+        if downlink and downlink.apply_signal(Signal.REJECTED):
+            downlink.error = event.reason
+
+    def record_results(self, now: float) -> None:
+        """Tell each gateway the results of its frames. One that is not refused by its time counts as sent."""
+        for downlink in list(self._submitted.values()):
+            if downlink.gateway_id and (downlink.error or downlink.timeout_at < now):
+                del self._submitted[downlink.downlink_id]
+                support = self._gateways.table[downlink.gateway_id].group_frames
+                support.record_submission(bool(downlink.error), now)
 
     def _build_transmission(
         self, gateway_id: str, window: Window, transmit_at: float, payload_bytes: int

@@ -4,7 +4,6 @@ The caller provides the time and the I/O. At `wakeup_at` it calls `fill_windows`
 maintenance pass saves the result of `plan_regrouping`, and creates and deletes multicast sessions.
 """
 
-from collections import deque
 from collections.abc import Iterator, Mapping
 from math import inf
 from random import Random
@@ -19,7 +18,6 @@ from cuesta.protocol.report import TransferState
 from cuesta.reconciler.airtime.gateways import GatewayTable
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.group_frames import GroupFrames
-from cuesta.reconciler.downlinks.machine import Downlink
 from cuesta.reconciler.groups.coverage import GroupLinks
 from cuesta.reconciler.groups.demand import GroupDemand
 from cuesta.reconciler.groups.enrollment import Enrollment
@@ -36,9 +34,8 @@ from cuesta.reconciler.transfers.delivery import Delivery
 _FORMATION_DELAY_S = 2.1 * CYCLE_S
 _REVIEW_INTERVAL_S = 3600.0
 _RETRY_INTERVAL_S = 120.0
-# Unicast is slower for collars that report in bursts, so a member leaves if no gateway covers it for this long.
+# A member leaves after this time without coverage, because unicast is slower for collars in bursts.
 _MAX_UNCOVERED_S = 1800.0
-_MAX_REFUSED_FRAME_COUNT = 3  # After this many in a row, the network is assumed to accept none.
 _MAX_CHANGED_GROUP_COUNT = 32  # An edit of more groups takes several calls, so that webhooks run in between.
 
 
@@ -62,12 +59,9 @@ class GroupCoordinator:
         self._enrollment = Enrollment()
         self._trials = Trials()
         self._senders: dict[GroupState, GroupSender] = {}
-        self._submitted_frames: deque[tuple[GroupState, Downlink]] = deque()
         self._changed_addresses: set[int] = set()
         self._maintenance_at = inf
         self._formation_at = inf
-        self._refused_frame_count = 0
-        self._refused_until = 0.0
         self._session_retry_at = 0.0
 
     def update_groups(self, ranch_groups: RanchGroups) -> None:
@@ -115,15 +109,15 @@ class GroupCoordinator:
         self._backlog.update_gateway_totals(
             delivery, len(delivery.list_missing_fragments(delivery.plan.transfer))
         )
-        if transfer.needs_unicast or self._refused_frame_count >= _MAX_REFUSED_FRAME_COUNT:
-            return False
-        return sender.reserve_next_window(delivery.collar, now)
+        return not transfer.needs_unicast and sender.reserve_next_window(delivery.collar, now)
 
     def find_next_burst(self, delivery: Delivery, now: float) -> tuple[Group, float] | None:
         """Return the group that will serve `delivery`, and the time of the member's next uplink."""
         collar = delivery.collar
         member = self.roster.find_joined_member(collar)
-        if not (member and member.has_heard_group(collar) and delivery.carries_moves and self.can_send(now)):
+        if not (
+            member and member.has_heard_group(collar) and delivery.carries_moves and self._is_enabled(now)
+        ):
             return None
         round_step = 1 if collar.progress.state is TransferState.RECEIVING else ROUNDS_PER_CYCLE
         burst = member.membership.plan_burst(round(1000 * now), round_step)
@@ -131,7 +125,7 @@ class GroupCoordinator:
 
     def fill_windows(self, sender_index: int, now: float) -> None:
         """Decide the frames that are due. `sender_index` selects this node's frame counters."""
-        self._review_frames(now)
+        self._frames.record_results(now)
         for state in self._pop_changed_groups():
             if sender := self._start_sender(state, now):
                 sender.reserve_rounds(now)
@@ -156,7 +150,7 @@ class GroupCoordinator:
         Between steps the caller may handle events. It must stop iterating if the ranch's records change.
         """
         is_formation_due = now >= self._formation_at
-        may_form = is_formation_due and self.can_send(now)
+        may_form = is_formation_due and self._is_enabled(now)
         regrouping = yield from self._formation.plan_regrouping(now, random, may_form)
         if regrouping is None:
             review_at = now + _REVIEW_INTERVAL_S if self.roster.groups else inf
@@ -167,15 +161,6 @@ class GroupCoordinator:
     def record_session_failure(self, now: float) -> None:
         """Delay the next request for a session. Groups that have one are not affected."""
         self._session_retry_at = now + _RETRY_INTERVAL_S
-
-    def record_refusal(self, now: float) -> None:
-        """Leave all deliveries to unicast for a while, because the network does not send group frames."""
-        self._refused_until = now + _RETRY_INTERVAL_S
-        while self._senders:
-            self._senders.popitem()[1].release_reservations()
-
-    def can_send(self, now: float) -> bool:
-        return self._is_enabled(now) and now >= self._refused_until
 
     def _is_enabled(self, now: float) -> bool:
         return self._is_configured and self.is_supported and now >= self._trials.suspended_until
@@ -193,25 +178,16 @@ class GroupCoordinator:
         is_needed = False  # A sender that raises an exception is removed, because it may lack a next window.
         try:
             if self.roster.is_key_trusted(sender.state):
-                if downlink := sender.fill_window(sender_index, now):
-                    self._submitted_frames.append((sender.state, downlink))
+                sender.fill_window(sender_index, now)
+                if sender.state.needs_session:
+                    self._request_maintenance(self._session_retry_at)
                 is_needed = not sender.is_finished
         finally:
             if not is_needed:
                 self._senders.pop(sender.state).release_reservations()
 
-    def _review_frames(self, now: float) -> None:
-        while self._submitted_frames and self._submitted_frames[0][1].write_deadline < now:
-            state, downlink = self._submitted_frames.popleft()
-            self._refused_frame_count = self._refused_frame_count + 1 if downlink.error else 0
-            if downlink.error:  # The network server can have lost the session.
-                state.needs_session = True
-                self._request_maintenance(self._session_retry_at)
-            if self._refused_frame_count >= _MAX_REFUSED_FRAME_COUNT:
-                self.record_refusal(now)
-
     def _start_sender(self, state: GroupState, now: float) -> GroupSender | None:
-        if state not in self._senders and self.can_send(now) and self.roster.is_key_trusted(state):
+        if state not in self._senders and self._is_enabled(now) and self.roster.is_key_trusted(state):
             demand = GroupDemand(state, self._backlog.by_collar)
             self._senders[state] = GroupSender(state, self.roster, demand, self._frames, self._links, now)
             self.wakeup_at = min(self.wakeup_at, self._senders[state].decision_at)

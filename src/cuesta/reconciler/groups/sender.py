@@ -5,6 +5,7 @@ the earlier the more members wait, so that scarce capacity goes to the frames th
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from cuesta.lorawan.multicast import MIN_LEAD_TIME_S, MulticastFrame
 from cuesta.protocol.bursts import ROUNDS_PER_CYCLE, GroupWindow
@@ -24,6 +25,14 @@ MEMBERS_PER_RESERVED_ROUND = 3
 MAX_RESERVED_ROUND_COUNT = 4
 DECISION_LEAD_S = MIN_LEAD_TIME_S + 1.0  # The extra second lets a busy node be late.
 _MAX_BURST_AGE_S = 20.0
+
+
+class _SentFrame(NamedTuple):
+    downlink: Downlink
+    tested: list[tuple[Member, CollarState]]
+    # These are the needs that the frame serves, each with its probability before the frame.
+    needs: Sequence[tuple[Need, float]] = ()
+    fragment_index: int = 0
 
 
 class GroupSender:
@@ -51,6 +60,7 @@ class GroupSender:
         self._reservations: dict[int, Downlink] = {}
         self._needs: list[Need] = []  # The earlier windows of this round have left these needs.
         self._untested: list[tuple[Member, CollarState]] = []
+        self._last_frame: _SentFrame | None = None
         self._start_round(now)
 
     @property
@@ -82,20 +92,21 @@ class GroupSender:
                 self._reserve_round(round_index, collars, now)
         return bool(transfers)
 
-    def fill_window(self, sender_index: int, now: float) -> Downlink | None:
-        """Decide the next window, and return its frame."""
+    def fill_window(self, sender_index: int, now: float) -> None:
+        """Decide the next window, and submit its frame."""
         window = self._windows.pop(0)
-        downlink = None
+        if self._last_frame and self._last_frame.downlink.error:
+            self._revert_frame(self._last_frame)
+        self._last_frame = None
         if len(self._windows) == self._schedule.window_count - 1:
             self._evaluate_burst(now)
         if window.start_ms / 1000 - now >= MIN_LEAD_TIME_S:
-            downlink = self._send_fragment(window, sender_index, now) or self._send_test_frame(
+            self._last_frame = self._send_fragment(window, sender_index, now) or self._send_test_frame(
                 window, sender_index, now
             )
         if not self._windows:
             self._start_round(max(now, window.start_ms / 1000))
-            self.is_finished = not self.reserve_rounds(now)
-        return downlink
+            self.is_finished = not (self.reserve_rounds(now) or self._last_frame)
 
     def release_reservations(self) -> None:
         while self._reservations:
@@ -107,6 +118,17 @@ class GroupSender:
             earliest_window_ms - self._schedule.window_offset_ms
         )
         self._windows = list(self._schedule.list_windows(self._round_index))
+
+    def _revert_frame(self, frame: _SentFrame) -> None:
+        """Forget a refused frame, so that the next window repeats it, preferably through another gateway."""
+        self.state.needs_session = True  # The network server can have lost the session.
+        self._untested = frame.tested
+        for member, _ in frame.tested:
+            member.is_tested = False
+        for need, probability in frame.needs:
+            need.probability = probability
+            need.transfer.sent_bitmap &= ~(1 << frame.fragment_index)
+            need.transfer.miss_count += 1
 
     def _evaluate_burst(self, now: float) -> None:
         if reservation := self._reservations.pop(self._round_index, None):
@@ -162,7 +184,7 @@ class GroupSender:
 
     def _send_payload(
         self, gateway_ids: Sequence[str], window: GroupWindow, sender_index: int, payload: bytes, now: float
-    ) -> Downlink | None:
+    ) -> _SentFrame | None:
         downlink = self._reserve_frame(gateway_ids, window, len(payload), now)
         if not (downlink and downlink.gateway_id):
             return None
@@ -173,20 +195,22 @@ class GroupSender:
             payload=payload,
             transmit_at=window.start_ms / 1000,
             gateway_ids=(downlink.gateway_id,),
+            downlink_id=downlink.downlink_id,
+            dev_eui=next(self._roster.iterate_collars(self.state))[0].dev_eui,
         )
         self._frames.submit_frame(downlink, frame)
         for member, _ in self._untested:
             member.is_tested = True
-        self._untested = []
-        return downlink
+        tested, self._untested = self._untested, []
+        return _SentFrame(downlink, tested)
 
-    def _send_test_frame(self, window: GroupWindow, sender_index: int, now: float) -> Downlink | None:
+    def _send_test_frame(self, window: GroupWindow, sender_index: int, now: float) -> _SentFrame | None:
         if not self._untested:
             return None
         gateway_ids = self._rank_gateways([collar for _, collar in self._untested], now)
         return self._send_payload(gateway_ids, window, sender_index, TEST_FRAME_PAYLOAD, now)
 
-    def _send_fragment(self, window: GroupWindow, sender_index: int, now: float) -> Downlink | None:
+    def _send_fragment(self, window: GroupWindow, sender_index: int, now: float) -> _SentFrame | None:
         # An edit can have superseded a delivery since the burst.
         self._needs = [
             each for each in self._needs if self.demand.find_transfer(each.member, now) is each.transfer
@@ -201,14 +225,16 @@ class GroupSender:
         )
         coverage = self._build_coverage(now)
         gains_s = {each: predict_gain_s(coverage, choice.needs, each) for each in coverage.gateway_ids}
-        downlink = self._send_payload(_rank_keys(gains_s, MIN_GAIN_S), window, sender_index, payload, now)
-        if downlink and downlink.gateway_id:
-            for need in choice.needs:
-                need.probability *= 1 - predict_arrival(coverage, need, downlink.gateway_id)
-                need.transfer.sent_bitmap |= 1 << choice.fragment_index
-                need.transfer.last_named_round = self._round_index
-                need.transfer.tried_gateway_ids |= {downlink.gateway_id}
-        return downlink
+        frame = self._send_payload(_rank_keys(gains_s, MIN_GAIN_S), window, sender_index, payload, now)
+        if not (frame and (gateway_id := frame.downlink.gateway_id)):
+            return None
+        needs = [(need, need.probability) for need in choice.needs]
+        for need in choice.needs:
+            need.probability *= 1 - predict_arrival(coverage, need, gateway_id)
+            need.transfer.sent_bitmap |= 1 << choice.fragment_index
+            need.transfer.last_named_round = self._round_index
+            need.transfer.tried_gateway_ids |= {gateway_id}
+        return frame._replace(needs=needs, fragment_index=choice.fragment_index)
 
 
 def _rank_keys(scores: dict[str, float], min_score: float) -> list[str]:

@@ -4,6 +4,7 @@ The caller advances the clock, sends the emitted webhooks to a backend, and pass
 backend's queue requests. Every call acts at `time_s`. Equal arguments and calls give equal outputs.
 """
 
+from cuesta.integrations.tts.correlation import list_group_correlation_ids
 from cuesta.lorawan.multicast import MulticastFrame
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.context import CellContext
@@ -82,7 +83,7 @@ class Cell(RadioCell):
         is_tts = scenario.network_server.dialect == "tts"
         self._server = TtsServer(context) if is_tts else ChirpStackServer(context)
         scheduler_type = TtsMulticastScheduler if is_tts else GatewayCommandScheduler
-        self._multicast = scheduler_type(context, self._server.radio, self._server.queue_service)
+        self._multicast = scheduler_type(context, self._server)
         super().__init__(context, self._server.radio)
 
     def complete_webhook(self, webhook: Webhook, succeeded: bool) -> None:
@@ -110,6 +111,7 @@ class Cell(RadioCell):
             gateway_ids=frame.gateway_ids,
             application_id=frame.session.queue_address.partition("/")[0],
             nonce=frame.nonce,
+            correlation_ids=list_group_correlation_ids(frame.downlink_id, frame.dev_eui),
         )
         response = self.request_multicast(request)
         refusal_count = sum(status != "OK" for status in response.gateway_statuses)

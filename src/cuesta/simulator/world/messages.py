@@ -125,6 +125,7 @@ class MulticastRequest(Struct, frozen=True):
     # Only The Things Stack is told the remaining fields.
     application_id: str = ""
     nonce: FrameNonce | None = None
+    correlation_ids: tuple[str, ...] = ()
 
 
 class LoggedFrame(Struct, frozen=True, gc=False):

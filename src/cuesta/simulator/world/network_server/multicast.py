@@ -9,10 +9,10 @@ from cuesta.lorawan.airtime import compute_airtime_s
 from cuesta.lorawan.regions import Channel
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.gateway import TRANSMIT_GUARD_S, Gateway
-from cuesta.simulator.world.messages import GatewayStatus, MulticastRequest, QueueResponse
-from cuesta.simulator.world.network_server.queue_service import QueueService
+from cuesta.simulator.world.messages import GatewayStatus, MulticastRequest, QueueResponse, Webhook
+from cuesta.simulator.world.network_server.base import NetworkServer
 from cuesta.simulator.world.network_server.tts import TASK_DELAY_S
-from cuesta.simulator.world.radio_network import RadioNetwork
+from cuesta.simulator.world.network_server.tts_messages import encode_multicast_failure
 from cuesta.simulator.world.randomness import draw_event
 
 TTS_MIN_LEAD_TIME_S = 2.5
@@ -30,13 +30,14 @@ class _Session:
 
 
 class MulticastScheduler(ABC):
-    def __init__(self, context: CellContext, radio: RadioNetwork, queue_service: QueueService) -> None:
+    def __init__(self, context: CellContext, server: NetworkServer) -> None:
         self._context = context
         self._events = context.events
         self._settings = context.scenario.network_server
         self._stream = context.create_stream("multicast")
-        self._radio = radio
-        self._queue_service = queue_service
+        self._radio = server.radio
+        self._queue_service = server.queue_service
+        self._webhook_sender = server.webhook_sender
 
     @abstractmethod
     def handle_request(self, request: MulticastRequest) -> QueueResponse: ...
@@ -62,10 +63,10 @@ class MulticastScheduler(ABC):
 
 
 class TtsMulticastScheduler(MulticastScheduler):
-    """The server accepts a push, and later deletes the item if no gateway can transmit it."""
+    """The server accepts a push, and later reports a failure if no gateway can transmit it."""
 
-    def __init__(self, context: CellContext, radio: RadioNetwork, queue_service: QueueService) -> None:
-        super().__init__(context, radio, queue_service)
+    def __init__(self, context: CellContext, server: NetworkServer) -> None:
+        super().__init__(context, server)
         # The key is the address and the channel.
         self._sessions: defaultdict[tuple[int, Channel], _Session] = defaultdict(_Session)
 
@@ -98,6 +99,14 @@ class TtsMulticastScheduler(MulticastScheduler):
             start_s = self._draw_start_time(gateway, request.transmit_at)
             if start_s is not None and self._transmit_frame(gateway, request, start_s) == "OK":
                 session.last_transmit_at = request.transmit_at
+        if session.last_transmit_at != request.transmit_at:
+            time_s = self._events.time_s
+            body = encode_multicast_failure(
+                request.application_id, self._context.get_server_time(time_s), request.correlation_ids
+            )
+            self._webhook_sender.send_webhook(
+                Webhook(time_s, request.application_id, "", "downlink_failed", "", "application/json", body)
+            )
 
     def _draw_start_time(self, gateway: Gateway, transmit_at: float) -> float | None:
         """Return when the frame really starts, or None if the server cannot time it on this gateway."""
@@ -120,9 +129,9 @@ class TtsMulticastScheduler(MulticastScheduler):
 class GatewayCommandScheduler(MulticastScheduler):
     """Behind ChirpStack, a command goes through the MQTT broker to the gateway, which answers at once."""
 
-    def __init__(self, context: CellContext, radio: RadioNetwork, queue_service: QueueService) -> None:
-        super().__init__(context, radio, queue_service)
-        self._gateways = {gateway.layout.eui.lower(): gateway for gateway in radio.gateways.values()}
+    def __init__(self, context: CellContext, server: NetworkServer) -> None:
+        super().__init__(context, server)
+        self._gateways = {gateway.layout.eui.lower(): gateway for gateway in server.radio.gateways.values()}
 
     def handle_request(self, request: MulticastRequest) -> QueueResponse:
         if not self._queue_service.is_online:

@@ -67,6 +67,18 @@ def encode_message(device: Device, time: float, field_name: str, message: object
     return msgspec.json.encode(_build_envelope(device, time, field_name, message))
 
 
+def encode_multicast_failure(application_id: str, time: float, correlation_ids: tuple[str, ...]) -> bytes:
+    """A multicast device has no DevEUI."""
+    failure = {
+        "downlink": {"correlation_ids": correlation_ids},
+        "error": {"namespace": "pkg/networkserver", "name": "absolute_time"},
+    }
+    ids = {"device_id": "multicast", "application_ids": {"application_id": application_id}}
+    return msgspec.json.encode(
+        {"end_device_ids": ids, "received_at": datetime.fromtimestamp(time, UTC), "downlink_failed": failure}
+    )
+
+
 def encode_uplinks(
     device: Device,
     frame: DataFrame,

@@ -54,6 +54,7 @@ class _Downlink(Struct):
     f_cnt: int
     frm_payload: bytes
     class_b_c: _Timing
+    correlation_ids: tuple[str, ...] = ()
 
 
 class _Push(Struct):
@@ -102,4 +103,5 @@ class MulticastDeviceRegistry:
             gateway_ids=tuple(path.gateway_ids.get("gateway_id", "") for path in item.class_b_c.gateways),
             application_id=application_id,
             nonce=nonce,
+            correlation_ids=item.correlation_ids,
         )
