@@ -81,3 +81,17 @@ def test_report_after_refused_frames_gets_unicast(dialect, monkeypatch):
     assign_release(herd)
     herd.advance(burst_s + 400)
     assert any(collar.record.confirmed_version for collar in herd.collars)
+
+
+def test_gateway_with_inexact_gps_time_is_replaced_by_its_neighbour(monkeypatch):
+    herd = Herd("fleet.gateway_count=2")
+    frames = record_frames(herd)
+    transmit_frame = MulticastScheduler._transmit_frame
+
+    def delay_best_gateway(scheduler, gateway, request, start_s):
+        delay_s = 0.1 * (request.gateway_ids == frames[0].gateway_ids)
+        return transmit_frame(scheduler, gateway, request, start_s + delay_s)
+
+    monkeypatch.setattr(MulticastScheduler, "_transmit_frame", delay_best_gateway)
+    assert all(herd.advance(-1).list_labels())
+    assert herd.deliver_edit().latency_s.max < 420

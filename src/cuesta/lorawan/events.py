@@ -41,7 +41,7 @@ class Reception(Struct, gc=False, array_like=True):
     snr_db: float
     rank: PathRank = PathRank.NORMAL
     location: Location | None = None  # This is the location of the gateway.
-    has_gps_time: bool = False  # The gateway can then transmit at an absolute time, to within 1 ms.
+    has_gps_time: bool = False  # The gateway then accepts an absolute time, which may still be inexact.
     # This value is derived. RSSI measures signal plus noise, and this omits the noise to within 1 dB.
     signal_dbm: float = 0.0
 

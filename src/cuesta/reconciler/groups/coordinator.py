@@ -57,7 +57,7 @@ class GroupCoordinator:
         self._frames = frames
         self._formation = Formation(settings, self.roster, self._links)
         self._enrollment = Enrollment()
-        self._trials = Trials()
+        self._trials = Trials(gateways)
         self._senders: dict[GroupState, GroupSender] = {}
         self._changed_addresses: set[int] = set()
         self._maintenance_at = inf

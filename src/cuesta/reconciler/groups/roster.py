@@ -13,6 +13,7 @@ from cuesta.protocol.bursts import CYCLE_MS
 from cuesta.protocol.group import Group, Membership
 from cuesta.protocol.group_records import GroupRecord, RanchGroups, compute_member_key_digest
 from cuesta.reconciler.collars.state import CollarState
+from cuesta.reconciler.downlinks.machine import Downlink
 from cuesta.reconciler.groups.member_transfer import MemberTransfer
 
 CYCLE_S = CYCLE_MS / 1000
@@ -23,9 +24,9 @@ class Member(Struct, gc=False):
     membership: Membership
     predecessor: "Member | None" = None  # An older group serves the collar until it has joined this one.
     transfer: MemberTransfer | None = None
-    # The member had heard no frame by its latest report, and one has followed that report.
-    is_tested: bool = False
-    failed_test_count: int = 0
+    # The member had heard no frame by its latest report, and this one has followed that report.
+    test_frame: Downlink | None = None
+    failed_gateway_ids: tuple[str, ...] = ()  # This has one entry for each test frame that the member missed.
     suspended_until: float = 0.0
     # No gateway that can send group frames has heard the member's reports since this time.
     uncovered_since: float = inf

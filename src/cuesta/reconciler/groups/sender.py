@@ -4,7 +4,9 @@ A frame is decided as late as possible, after its burst has been heard. Its gate
 the earlier the more members wait, so that scarce capacity goes to the frames that serve the most collars.
 """
 
+from collections import Counter
 from collections.abc import Sequence
+from itertools import chain
 from typing import NamedTuple
 
 from cuesta.lorawan.multicast import MIN_LEAD_TIME_S, MulticastFrame
@@ -123,8 +125,6 @@ class GroupSender:
         """Forget a refused frame, so that the next window repeats it, preferably through another gateway."""
         self.state.needs_session = True  # The network server can have lost the session.
         self._untested = frame.tested
-        for member, _ in frame.tested:
-            member.is_tested = False
         for need, probability in frame.needs:
             need.probability = probability
             need.transfer.sent_bitmap &= ~(1 << frame.fragment_index)
@@ -200,7 +200,7 @@ class GroupSender:
         )
         self._frames.submit_frame(downlink, frame)
         for member, _ in self._untested:
-            member.is_tested = True
+            member.test_frame = downlink
         tested, self._untested = self._untested, []
         return _SentFrame(downlink, tested)
 
@@ -208,6 +208,11 @@ class GroupSender:
         if not self._untested:
             return None
         gateway_ids = self._rank_gateways([collar for _, collar in self._untested], now)
+        # The members may have missed a frame because the gateway's time is inexact.
+        failure_counts = Counter(
+            chain.from_iterable(member.failed_gateway_ids for member, _ in self._untested)
+        )
+        gateway_ids.sort(key=failure_counts.__getitem__)
         return self._send_payload(gateway_ids, window, sender_index, TEST_FRAME_PAYLOAD, now)
 
     def _send_fragment(self, window: GroupWindow, sender_index: int, now: float) -> _SentFrame | None:
