@@ -260,12 +260,13 @@ async def test_chirpstack_region_file_is_checked(chirpstack, tmp_path):
     path = tmp_path / "region_eu868.toml"
     path.write_text(
         '[[regions]]\nid = "eu868"\n[regions.network]\nrx1_delay = 5\nrx2_dr = 0\nrx_window = 2\n'
-        "rx1_dr_offset = 2\nrepeater_compatible = true\nrx2_frequency = 868100000\n"
+        "rx1_dr_offset = 2\nrepeater_compatible = true\nrx2_frequency = 868100000\ndownlink_tx_power = 14\n"
     )
     _, findings = await run_command("chirpstack", chirpstack, *SETUP, "--region-file", path)
     assert "rx2_dr = 3" in get_advice(findings)["RX2 data rate"]
     assert "rx1_delay = 1" in get_advice(findings)["RX1 delay"]
     assert "CUESTA_RX_WINDOW=2" in get_advice(findings)["Receive window"]
+    assert "CUESTA_DOWNLINK_TX_POWER_DBM=14" in get_advice(findings)["downlink_tx_power"]
     assert {"rx1_dr_offset", "repeater_compatible", "rx2_frequency"} <= get_advice(findings).keys()
     path.write_text("[api]\n")
     with pytest.raises(CommandError, match="missing required field `regions`"):

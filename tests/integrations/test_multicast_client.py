@@ -2,11 +2,13 @@
 
 import contextlib
 from http import HTTPStatus
+from math import inf
 
 import pytest
 from msgspec.structs import replace
 
 from cuesta.integrations.broker_address import parse_broker_url
+from cuesta.integrations.chirpstack.multicast_api import ChirpStackMulticastApi
 from cuesta.integrations.dialect import Dialect
 from cuesta.integrations.errors import (
     MulticastUnsupportedError,
@@ -17,6 +19,7 @@ from cuesta.integrations.errors import (
 )
 from cuesta.integrations.multicast_client import MulticastClient
 from cuesta.lorawan.events import Uplink
+from cuesta.lorawan.regions import EU868
 from cuesta.simulator.run.gateway_broker import serve_gateway_broker
 from cuesta.simulator.run.queue_api import serve_queue_api
 from cuesta.simulator.world.network_server.tts_multicast_devices import MulticastDeviceRegistry
@@ -140,3 +143,11 @@ async def test_existing_session_costs_no_request_for_a_creation(monkeypatch):
         await client.ensure_session("ranch", group.session)
         with pytest.raises(RateLimitedError):
             await client.ensure_session("ranch", replace(group.session, address=1))
+
+
+@pytest.mark.parametrize(("max_eirp_dbm", "expected_dbm"), [(inf, 29), (14, 14)])
+def test_gateway_command_keeps_the_configured_power(max_eirp_dbm, expected_dbm):
+    group = SimulatedGroup("network_server.dialect=chirpstack")
+    api = ChirpStackMulticastApi("mqtt://127.0.0.1", EU868, max_eirp_dbm, 10)
+    command = api._build_command(group.build_frame(group.advance_to_windows()[0]), "gateway")
+    assert command.items[0].tx_info.power == expected_dbm

@@ -7,7 +7,7 @@ from cuesta.protocol.bursts import ROUNDS_PER_CYCLE
 from cuesta.protocol.fence import NO_FENCE, Assignment
 from cuesta.simulator.in_process import EPOCH
 from cuesta.simulator.world.network_server.multicast import MulticastScheduler
-from tests.reconciler.test_groups import SETTLED_S, Herd
+from tests.reconciler.test_groups import COLLAR_COUNT, SETTLED_S, Herd
 
 
 def remove_gps(herd):
@@ -95,3 +95,7 @@ def test_gateway_with_inexact_gps_time_is_replaced_by_its_neighbour(monkeypatch)
     monkeypatch.setattr(MulticastScheduler, "_transmit_frame", delay_best_gateway)
     assert all(herd.advance(-1).list_labels())
     assert herd.deliver_edit().latency_s.max < 420
+
+
+def test_group_frames_at_low_power_still_fit_between_the_windows():
+    assert Herd(downlink_tx_power_dbm=14).deliver_edit().groups.assignment_count == COLLAR_COUNT

@@ -6,6 +6,7 @@ seconds away.
 """
 
 from collections.abc import Mapping
+from math import inf
 from typing import Protocol
 
 from cuesta.integrations.broker_address import validate_broker_url
@@ -49,6 +50,7 @@ class MulticastClient:
         region: RegionName,
         broker_url: str | None,
         ranch_broker_urls: Mapping[str, str],
+        max_eirp_dbm: float = inf,
     ) -> None:
         self._dialect = dialect
         if dialect == Dialect.TTS:
@@ -58,6 +60,7 @@ class MulticastClient:
         self._key = key
         self._timeout_s = timeout_s
         self._region = REGIONS[region]
+        self._max_eirp_dbm = max_eirp_dbm
         self._apis: dict[str, MulticastApi] = {}  # The key is the URL.
 
     def get_unsupported_reason(self, ranch_id: str) -> str | None:
@@ -100,4 +103,4 @@ class MulticastClient:
             return TtsMulticastApi(url, self._key, self._timeout_s)
         from cuesta.integrations.chirpstack.multicast_api import ChirpStackMulticastApi
 
-        return ChirpStackMulticastApi(url, self._region, self._timeout_s)
+        return ChirpStackMulticastApi(url, self._region, self._max_eirp_dbm, self._timeout_s)

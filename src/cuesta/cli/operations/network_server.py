@@ -51,6 +51,9 @@ _EnforcementOption = Annotated[
     bool | None, typer.Option(envvar="CUESTA_NETWORK_ENFORCES_DUTY_CYCLE", help=_NODE_VALUE_HELP)
 ]
 _RxWindowOption = Annotated[int, typer.Option(min=0, max=2, envvar="CUESTA_RX_WINDOW", help=_NODE_VALUE_HELP)]
+_TxPowerOption = Annotated[
+    int, typer.Option(min=-1, max=36, envvar="CUESTA_DOWNLINK_TX_POWER_DBM", help=_NODE_VALUE_HELP)
+]
 _Rx2Option = Annotated[
     int,
     typer.Option(min=7, max=12, envvar="CUESTA_RX2_SPREADING_FACTOR", help=_NODE_VALUE_HELP),
@@ -72,6 +75,7 @@ def set_up_application(
     webhook_token: Annotated[str, _WEBHOOK_TOKEN_OPTION],
     rx2_spreading_factor: _Rx2Option = DeliverySettings.rx2_spreading_factor,
     rx_window: _RxWindowOption = DeliverySettings.rx_window,
+    downlink_tx_power_dbm: _TxPowerOption = DeliverySettings.downlink_tx_power_dbm,
     region_file: _RegionFileOption = None,
     broker_url: BrokerUrlOption = None,
     region: _RegionOption = DeliverySettings.region,
@@ -90,6 +94,7 @@ def set_up_application(
         region,
         rx2_spreading_factor,
         rx_window=rx_window,
+        downlink_tx_power_dbm=downlink_tx_power_dbm,
         basics_station=basics_station,
         network_enforces_duty_cycle=network_enforces_duty_cycle,
     )
@@ -104,6 +109,7 @@ def check_application(
     server_key: ServerKeyOption,
     rx2_spreading_factor: _Rx2Option = DeliverySettings.rx2_spreading_factor,
     rx_window: _RxWindowOption = DeliverySettings.rx_window,
+    downlink_tx_power_dbm: _TxPowerOption = DeliverySettings.downlink_tx_power_dbm,
     region_file: _RegionFileOption = None,
     broker_url: BrokerUrlOption = None,
     region: _RegionOption = DeliverySettings.region,
@@ -119,6 +125,7 @@ def check_application(
         region,
         rx2_spreading_factor,
         rx_window=rx_window,
+        downlink_tx_power_dbm=downlink_tx_power_dbm,
         basics_station=basics_station,
         network_enforces_duty_cycle=network_enforces_duty_cycle,
     )
@@ -218,9 +225,7 @@ def _run_checks(
     region_file: Path | None,
     as_json: bool,
 ) -> None:
-    region_findings = _check_region_file(
-        access.dialect, region_file, settings.rx2_spreading_factor, settings.rx_window
-    )
+    region_findings = _check_region_file(access.dialect, region_file, settings)
     findings = asyncio.run(_check_settings(access, application_id, settings, webhook))
     _report_findings(findings + region_findings, as_json)
 
@@ -240,15 +245,15 @@ async def _check_settings(
             return findings
 
 
-def _check_region_file(
-    dialect: Dialect, path: Path | None, rx2_spreading_factor: int, rx_window: int
-) -> list[Finding]:
+def _check_region_file(dialect: Dialect, path: Path | None, settings: DeliverySettings) -> list[Finding]:
     if dialect == Dialect.TTS:
         if path:
             raise CommandError("--region-file applies only to ChirpStack")
         return []
     try:
-        return check_region_file(path, rx2_spreading_factor, rx_window)
+        return check_region_file(
+            path, settings.rx2_spreading_factor, settings.rx_window, settings.downlink_tx_power_dbm
+        )
     except ValueError as error:
         raise CommandError(f"{path} is not a ChirpStack region configuration: {error}") from None
 

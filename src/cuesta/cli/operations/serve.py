@@ -95,6 +95,10 @@ def serve(
         int,
         build_option("RX_WINDOW", "ChirpStack's rx_window: 1 for RX1 only, 2 for RX2 only.", min=0, max=2),
     ] = _DEFAULTS.rx_window,
+    downlink_tx_power_dbm: Annotated[
+        int,
+        build_option("DOWNLINK_TX_POWER_DBM", "ChirpStack's downlink_tx_power; -1 for none.", min=-1, max=36),
+    ] = _DEFAULTS.downlink_tx_power_dbm,
     basics_station: Annotated[
         bool,
         build_option("BASICS_STATION", "The gateways run LoRa Basics Station with its duty cycle enabled."),
@@ -145,6 +149,7 @@ def serve(
         rx2_spreading_factor=rx2_spreading_factor,
         rx1_delay_s=rx1_delay_s,
         rx_window=rx_window,
+        downlink_tx_power_dbm=downlink_tx_power_dbm,
         basics_station=basics_station,
         max_downlinks_per_minute=max_downlinks_per_minute,
         duty_cycle_model=duty_cycle_model,

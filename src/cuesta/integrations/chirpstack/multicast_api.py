@@ -25,9 +25,10 @@ _STATUS_NAMES = {number: name for name, number in gw.TxAckStatus.items()}
 
 
 class ChirpStackMulticastApi:
-    def __init__(self, broker_url: str, region: Region, timeout_s: float) -> None:
+    def __init__(self, broker_url: str, region: Region, max_eirp_dbm: float, timeout_s: float) -> None:
         self._address = parse_broker_url(broker_url)
         self._region = region
+        self._max_eirp_dbm = max_eirp_dbm
         self._connection = BrokerConnection(
             self._address,
             self._address.build_topic("+", "event/ack"),
@@ -68,7 +69,9 @@ class ChirpStackMulticastApi:
         command = gw.DownlinkFrame(downlink_id=secrets.randbits(32), gateway_id=gateway_id)
         settings = command.items.add(phy_payload=frame.encode_phy_payload()).tx_info
         settings.frequency = frequency_hz
-        settings.power = round(self._region.get_sub_band(frequency_hz).gateway_eirp_dbm)
+        settings.power = round(
+            min(self._region.get_sub_band(frequency_hz).gateway_eirp_dbm, self._max_eirp_dbm)
+        )
         lora = settings.modulation.lora
         lora.spreading_factor = data_rate.spreading_factor
         lora.bandwidth = data_rate.bandwidth_hz

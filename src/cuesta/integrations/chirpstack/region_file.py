@@ -28,6 +28,7 @@ class _Network(msgspec.Struct):
     rx1_dr_offset: int = 0
     repeater_compatible: bool = False
     rx2_frequency: int = 0
+    downlink_tx_power: int = -1
     rx1_delay: int = 1
     rx2_dr: Annotated[int, msgspec.Meta(ge=0, le=13)] = 0
 
@@ -41,7 +42,9 @@ class _Configuration(msgspec.Struct):
     regions: list[_Region]
 
 
-def check_region_file(path: Path | None, rx2_spreading_factor: int, rx_window: int) -> list[Finding]:
+def check_region_file(
+    path: Path | None, rx2_spreading_factor: int, rx_window: int, tx_power_dbm: int
+) -> list[Finding]:
     """Raise ValueError if `path` is not a region configuration."""
     if path is None:
         return [Finding("RX2 data rate", "unknown", "hidden from API keys", "Pass --region-file.")]
@@ -56,6 +59,11 @@ def check_region_file(path: Path | None, rx2_spreading_factor: int, rx_window: i
         if network.rx_window != rx_window:
             advice = f"Set CUESTA_RX_WINDOW={network.rx_window} on the nodes."
             results.append(Finding("Receive window", "change", f"{network.rx_window} ({scope})", advice))
+        if (power_dbm := network.downlink_tx_power) != tx_power_dbm:
+            advice = (
+                f"Group frames bypass the server. Set CUESTA_DOWNLINK_TX_POWER_DBM={power_dbm} on the nodes."
+            )
+            results.append(Finding("downlink_tx_power", "change", f"{power_dbm} ({scope})", advice))
         if network.rx2_frequency not in _RX2_FREQUENCIES_HZ:
             advice = "Use the region's standard frequency."
             results.append(Finding("rx2_frequency", "change", f"{network.rx2_frequency} ({scope})", advice))

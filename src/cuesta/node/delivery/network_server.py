@@ -51,6 +51,7 @@ class NetworkServer:
             region=settings.delivery.region,
             broker_url=settings.gateway_broker_url,
             ranch_broker_urls=settings.gateway_broker_urls,
+            max_eirp_dbm=settings.delivery.max_eirp_dbm,
         )
         self._queues = QueueClient(dialect, url, ranch_urls, key, ENQUEUE_TIMEOUT_S)
         self.probes: dict[str, ServerProbe] = {}  # The key is a name that is the same on every node.

@@ -18,10 +18,10 @@ from cuesta.reconciler.settings import DeliverySettings
 WINDOW_COUNT = 2  # The second window repeats a first fragment through another gateway.
 WINDOW_SPACING_MS = 1200  # The Things Stack needs more than a second between the frames of one session.
 MAX_MEMBERS_PER_SLOT = 3  # Every region has at least three uplink channels.
+MAX_FRAME_DURATION_MS = 700  # This is the longest airtime of a group frame.
 
 _RX2_TIMEOUT_MS = 400  # An empty RX2 window has closed after this time at any data rate.
 _MIN_PHASE_STEP_MS = 2000
-_FRAME_DURATION_MS = 700  # This is the longest airtime of a group frame.
 _TRANSFER_ROUND_COUNT = 3  # A typical transfer has two fragments and an acknowledgement.
 
 
@@ -105,7 +105,7 @@ def _build_transfer_mask(schedule: BurstSchedule, phase_ms: int) -> int:
     last_window_ms = schedule.window_offset_ms + (schedule.window_count - 1) * schedule.window_spacing_ms
     mask = 0
     for round_index in range(_TRANSFER_ROUND_COUNT):
-        mask |= _build_mask(phase_ms + round_index * ROUND_MS, last_window_ms + _FRAME_DURATION_MS)
+        mask |= _build_mask(phase_ms + round_index * ROUND_MS, last_window_ms + MAX_FRAME_DURATION_MS)
     return mask
 
 

@@ -7,8 +7,10 @@ from statistics import fmean
 from cuesta.lorawan.events import PathRank, Reception
 from cuesta.lorawan.regions import REGIONS
 from cuesta.lorawan.sensitivity import GATEWAY_SENSITIVITY_DBM
+from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES
 from cuesta.reconciler.airtime.gateways import GatewayTable
 from cuesta.reconciler.collars.state import CollarState
+from cuesta.reconciler.groups.burst_layout import MAX_FRAME_DURATION_MS
 from cuesta.reconciler.links.windows import Window, find_window
 from cuesta.reconciler.settings import DeliverySettings
 
@@ -25,6 +27,8 @@ def select_group_window(settings: DeliverySettings) -> Window:
     weakest_uplink_dbm = GATEWAY_SENSITIVITY_DBM[region.max_uplink_spreading_factor]
     channels = map(region.get_rx2_channel, sorted(GATEWAY_SENSITIVITY_DBM))
     windows = [window for channel in channels if (window := find_window(settings, channel))]
+    max_airtime_s = MAX_FRAME_DURATION_MS / 1000
+    windows = [window for window in windows if window.compute_airtime_s(MAX_FRAGMENT_BYTES) <= max_airtime_s]
     return next((window for window in windows if window.threshold_dbm <= weakest_uplink_dbm), windows[-1])
 
 
