@@ -146,7 +146,7 @@ async def test_existing_session_costs_no_request_for_a_creation(monkeypatch):
 
 
 @pytest.mark.parametrize(("max_eirp_dbm", "expected_dbm"), [(inf, 29), (14, 14)])
-def test_gateway_command_keeps_the_configured_power(max_eirp_dbm, expected_dbm):
+async def test_gateway_command_keeps_the_configured_power(max_eirp_dbm, expected_dbm):
     group = SimulatedGroup("network_server.dialect=chirpstack")
     api = ChirpStackMulticastApi("mqtt://127.0.0.1", EU868, max_eirp_dbm, 10)
     command = api._build_command(group.build_frame(group.advance_to_windows()[0]), "gateway")
