@@ -185,7 +185,10 @@ class NetworkServerSettings(_Table, frozen=True):
     rx_window: Literal[0, 1, 2] = 0
     gateway_roles: Annotated[tuple[GatewayRole, ...], Meta(min_length=1)] = ("own",)
     gateway_gps_fraction: Fraction = 1.0
+    derived_gps_time_fraction: Fraction = 0.0
+    backhaul_delay_s: Annotated[float, Meta(ge=0, le=10)] = 0.0
     backhaul_jitter_s: Annotated[float, Meta(ge=0, le=1)] = 0.05
+    downlink_task_s: Annotated[float, Meta(ge=0, le=10)] = 0.0
     mac_command_probability: Fraction = 0.0
     mac_command_bytes: Annotated[int, Meta(ge=1, le=15)] = 5  # The default is the size of LinkADRReq.
     rejected_mac_command_fraction: Fraction = 0.0
@@ -205,6 +208,8 @@ class NetworkServerSettings(_Table, frozen=True):
         _check_range("queue_api_outage_s", self.queue_api_outage_s)
         if self.webhook_format == "protobuf" and self.dialect != "chirpstack":
             raise ValueError('webhook_format "protobuf" requires dialect "chirpstack"')
+        if self.downlink_task_s and self.dialect != "tts":
+            raise ValueError('downlink_task_s requires dialect "tts"')
         if self.rx_window and self.dialect != "chirpstack":
             raise ValueError('rx_window requires dialect "chirpstack"')
         for role in self.gateway_roles:

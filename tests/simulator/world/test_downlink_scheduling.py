@@ -45,6 +45,11 @@ def complete_next_uplink(driver):
         ([TTS, "network_server.rx1_delay_s=1"], 0.48, ["rx2"]),
         ([TTS, "network_server.mac_command_probability=1"], 0.19, ["rx1"]),
         ([TTS, "network_server.mac_command_probability=1"], 0.21, []),
+        ([TTS, "network_server.backhaul_delay_s=0.5"], 3.46, ["rx1"]),
+        ([TTS, "network_server.backhaul_delay_s=0.5"], 3.48, ["rx2"]),
+        ([TTS, "network_server.downlink_task_s=1"], 3.48, ["rx2"]),
+        ([CHIRPSTACK, "network_server.backhaul_delay_s=0.3"], 0.09, ["rx1"]),
+        ([CHIRPSTACK, "network_server.backhaul_delay_s=0.4"], 0.09, ["rx2"]),
         ([CHIRPSTACK], 0.09, ["rx1"]),
         ([CHIRPSTACK], 0.11, []),
         ([CHIRPSTACK, "network_server.rx1_delay_s=5"], 4.09, ["rx1"]),
@@ -60,6 +65,20 @@ def test_item_after_the_enqueue_deadline_waits_for_the_next_uplink(overrides, de
     assert [downlink.window for downlink in driver.select_outputs(DownlinkTransmitted)] == expected_windows
     driver.advance_by(700)
     assert list_payloads(driver) == [b"a"]
+
+
+@pytest.mark.parametrize(("earlier_task_count", "expected_payloads"), [(4, [b"a"]), (5, [])])
+def test_single_downlink_consumer_works_off_other_devices_first(earlier_task_count, expected_payloads):
+    driver = create_driver("network_server.downlink_task_s=1")
+    dev_eui = driver.advance_to_uplink().dev_eui
+    others = [
+        device.dev_eui for device in driver.layout.ranches[0].list_devices() if device.dev_eui != dev_eui
+    ]
+    for target in (*others[:earlier_task_count], dev_eui):
+        driver.cell.update_queue(QueueRequest(target, [QueueItem(10, b"a")], replace=False))
+    driver.advance_by(7)
+    downlinks = driver.select_outputs(DownlinkTransmitted)
+    assert [downlink.payload for downlink in downlinks if downlink.dev_eui == dev_eui] == expected_payloads
 
 
 @both_dialects

@@ -119,33 +119,6 @@ def test_equally_strong_gateways_collide_in_one_window():
     assert group.cell.get_result().radio_use.group_frame_count == 2
 
 
-def test_the_things_stack_refuses_a_short_lead_time_and_a_repeated_counter():
-    group = SimulatedGroup()
-    first_window, second_window = group.advance_to_windows(lead_time_s=2.4)
-    frames = [group.build_frame(window) for window in (first_window, second_window, second_window)]
-    assert list(map(group.cell.send_multicast_frame, frames)) == [False, True, False]
-
-
-def test_the_things_stack_drops_a_frame_within_a_second_of_the_previous_one():
-    group = SimulatedGroup(schedule=replace(SCHEDULE, window_spacing_ms=800))
-    first_window, second_window = group.advance_to_windows()
-    group.cell.send_multicast_frame(group.build_frame(first_window, member_bitmap=1))
-    assert group.cell.send_multicast_frame(group.build_frame(second_window))
-    assert group.list_enforced_versions() == [1]
-
-
-def test_the_things_stack_estimates_the_time_of_a_gateway_without_gps_from_recent_downlinks():
-    group = SimulatedGroup("network_server.gateway_gps_fraction=0")
-    assert not group.driver.select_events(Uplink)[0].receptions[0].has_gps_time
-    frame = group.build_frame(group.advance_to_windows()[0])
-    group.cell.send_multicast_frame(frame)
-    group.driver.advance_by(1800)
-    group.cell.send_multicast_frame(group.build_frame(group.advance_to_windows()[0]))
-    group.driver.advance_by(20)
-    [start_s] = [time_s for time_s in group.cell.get_result().gateways[0].downlink_times_s if time_s > 0]
-    assert 0.001 < abs(EPOCH + start_s - frame.transmit_at) < 0.3
-
-
 def test_empty_windows_are_charged():
     group = SimulatedGroup()
     initial_receive_s = group.cell.get_result().radio_use.receive_s

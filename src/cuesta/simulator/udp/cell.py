@@ -65,8 +65,8 @@ class UdpCell(RadioCell):
         for gateway_id, forwarder in forwarders.items():
             gateway = self._radio.gateways[gateway_id]
             forwarder.handle_timed_request = partial(self._transmit_group_frame, gateway)
-            if gateway.layout.has_gps:
-                forwarder.gps_origin_s = convert_unix_to_gps_s(context.epoch)
+            if (error_s := gateway.layout.gps_time_error_s) is not None:
+                forwarder.gps_origin_s = convert_unix_to_gps_s(context.epoch + error_s)
 
     async def relay_webhook(
         self, event: NetworkEvent | None, query: str, content_type: str, body: bytes

@@ -80,10 +80,14 @@ class Cell(RadioCell):
         self, scenario: Scenario, layout: CellLayout, edits: list[PlannedEdit], fleet_key: bytes, epoch: float
     ) -> None:
         context = CellContext(scenario, layout, edits, fleet_key, epoch)
-        is_tts = scenario.network_server.dialect == "tts"
-        self._server = TtsServer(context) if is_tts else ChirpStackServer(context)
-        scheduler_type = TtsMulticastScheduler if is_tts else GatewayCommandScheduler
-        self._multicast = scheduler_type(context, self._server)
+        self._server = (
+            TtsServer(context) if scenario.network_server.dialect == "tts" else ChirpStackServer(context)
+        )
+        self._multicast = (
+            TtsMulticastScheduler(context, self._server)
+            if isinstance(self._server, TtsServer)
+            else GatewayCommandScheduler(context, self._server)
+        )
         super().__init__(context, self._server.radio)
 
     def complete_webhook(self, webhook: Webhook, succeeded: bool) -> None:
@@ -104,14 +108,16 @@ class Cell(RadioCell):
 
     def send_multicast_frame(self, frame: MulticastFrame) -> bool:
         """Do what the adapters do with `frame`. Return False where they would raise an error."""
+        correlation_ids = list_group_correlation_ids(frame.downlink_id, frame.dev_eui)
         request = MulticastRequest(
             phy_payload=frame.encode_phy_payload(),
             channel=frame.session.channel,
             transmit_at=frame.transmit_at,
             gateway_ids=frame.gateway_ids,
             application_id=frame.session.queue_address.partition("/")[0],
+            device_id=f"cuesta-group-{frame.session.address:08x}",
+            item=QueueItem(frame.port, frame.encrypt_payload(), correlation_ids=correlation_ids),
             nonce=frame.nonce,
-            correlation_ids=list_group_correlation_ids(frame.downlink_id, frame.dev_eui),
         )
         response = self.request_multicast(request)
         refusal_count = sum(status != "OK" for status in response.gateway_statuses)

@@ -62,5 +62,9 @@ class CellContext:
         steps = self.scenario.network_server.clock_steps
         return self.epoch + time_s + sum(step.step_s for step in steps if step.at_s <= time_s)
 
+    def get_arrival_time(self, end_s: float) -> float:
+        """Return the server's timestamp of an uplink that ends at simulated time `end_s`."""
+        return self.get_server_time(end_s + self.scenario.network_server.backhaul_delay_s)
+
     def create_stream(self, *labels: str) -> Random:
         return create_stream(self.scenario.seed, self.layout.ranches[0].ranch_id, *labels)

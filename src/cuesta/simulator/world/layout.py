@@ -16,7 +16,7 @@ from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import snap_point
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.projection import Position, Projection
-from cuesta.simulator.world.randomness import create_stream
+from cuesta.simulator.world.randomness import create_stream, draw_event
 
 FAULT_PERIOD_S = 3600.0  # Collars fall silent, lose their storage or are replaced within this period.
 
@@ -74,7 +74,8 @@ class GatewayLayout(Struct, frozen=True):
     eui: str
     ranch_id: str
     position: Position
-    has_gps: bool = True
+    # The gateway's GPS time is this far ahead of the true one. None means that it has no GPS time.
+    gps_time_error_s: float | None = 0.0
 
 
 class Replacement(Struct, frozen=True):
@@ -209,7 +210,8 @@ class _RanchBuilder:
         self._defects = defects
         self._stream = create_stream(scenario.seed, "ranch", ranch_id)
         self._gps_stream = create_stream(scenario.seed, "gateway_gps", ranch_id)
-        self._gps_fraction = scenario.network_server.gateway_gps_fraction
+        self._time_stream = create_stream(scenario.seed, "gateway_time", ranch_id)
+        self._server = scenario.network_server
         self._replacements: list[Replacement] = []
 
     def build_ranch(self, area_name: str, west_m: float, projection: Projection) -> RanchLayout:
@@ -290,10 +292,19 @@ class _RanchBuilder:
                 self._format_eui(_GATEWAY_PREFIX, number),
                 self._ranch_id,
                 position,
-                has_gps=self._gps_stream.random() < self._gps_fraction,
+                self._draw_gps_time_error(),
             )
             for number, position in enumerate(positions, start=1)
         ]
+
+    def _draw_gps_time_error(self) -> float | None:
+        """A time that is derived from the server's is wrong by half the asymmetry of one round trip."""
+        stream, server = self._time_stream, self._server
+        if self._gps_stream.random() < server.gateway_gps_fraction:
+            return 0.0
+        if not draw_event(stream, server.derived_gps_time_fraction):
+            return None
+        return server.backhaul_jitter_s * (stream.expovariate(1) - stream.expovariate(1)) / 2
 
     def _draw_ranch_position(self, west_m: float) -> Position:
         return west_m + self.side_m * self._stream.random(), self.side_m * (self._stream.random() - 0.5)

@@ -124,8 +124,9 @@ class MulticastRequest(Struct, frozen=True):
     gateway_ids: tuple[str, ...]  # These are the ids that the network server uses.
     # Only The Things Stack is told the remaining fields.
     application_id: str = ""
+    device_id: str = ""
+    item: QueueItem | None = None  # Its payload is encrypted.
     nonce: FrameNonce | None = None
-    correlation_ids: tuple[str, ...] = ()
 
 
 class LoggedFrame(Struct, frozen=True, gc=False):

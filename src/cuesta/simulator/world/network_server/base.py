@@ -1,6 +1,8 @@
 """The behaviour that both network servers share: deduplication, joins and MAC commands."""
 
 from abc import ABC, abstractmethod
+from collections.abc import Callable
+from functools import partial
 from typing import ClassVar, Protocol
 
 from msgspec import Struct
@@ -10,7 +12,7 @@ from cuesta.lorawan.airtime import compute_airtime_s
 from cuesta.simulator.world.air import GatewayReception, UplinkSignal
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.end_device import Transmission, Window
-from cuesta.simulator.world.gateway import Gateway
+from cuesta.simulator.world.gateway import TRANSMIT_GUARD_S, Gateway
 from cuesta.simulator.world.messages import (
     DownlinkTransmitted,
     EventType,
@@ -92,6 +94,9 @@ class NetworkServer(ABC):
                 session.queue.clear()
                 session.open_uplink = None
 
+    def submit_downlink_task(self, run_task: Callable[[], None]) -> None:
+        run_task()
+
     @abstractmethod
     def _answer_join(self, session: Session, uplink: ReceivedUplink, accept: JoinAccept) -> None: ...
 
@@ -117,7 +122,8 @@ class NetworkServer(ABC):
 
     def _receive_uplink(self, transmission: Transmission, receptions: list[GatewayReception]) -> None:
         uplink = ReceivedUplink(transmission, receptions)
-        self._events.schedule(self._events.time_s + DEDUPLICATION_WINDOW_S, self._process_uplink, uplink)
+        delay_s = self._settings.backhaul_delay_s + DEDUPLICATION_WINDOW_S
+        self._events.schedule(self._events.time_s + delay_s, self._process_uplink, uplink)
 
     def _process_uplink(self, uplink: ReceivedUplink) -> None:
         if not self.queue_service.is_online:
@@ -185,11 +191,14 @@ class NetworkServer(ABC):
         """Schedule the device's only downlink task. This postpones one that is already scheduled."""
         self._events.cancel(session.task_event_id)
         session.task_event_id = self._events.schedule(
-            self._events.time_s + delay_s, self._read_queue, session
+            self._events.time_s + delay_s, self._start_downlink_task, session
         )
 
-    def _read_queue(self, session: Session) -> None:
+    def _start_downlink_task(self, session: Session) -> None:
         session.task_event_id = None
+        self.submit_downlink_task(partial(self._read_queue, session))
+
+    def _read_queue(self, session: Session) -> None:
         if session.open_uplink and (session.queue or session.mac_command_bytes):
             self._answer_uplink(session, session.open_uplink)
 
@@ -214,7 +223,10 @@ class NetworkServer(ABC):
             window.start_s, airtime_s, frequency_hz, ceiling
         ):
             return False
-        return gateway.is_online and not gateway.has_conflict(window.start_s, airtime_s)
+        is_in_time = (
+            window.start_s >= self._events.time_s + self._settings.backhaul_delay_s + TRANSMIT_GUARD_S
+        )
+        return is_in_time and gateway.is_online and not gateway.has_conflict(window.start_s, airtime_s)
 
     def _is_dropped_by_gateway(self, gateway: Gateway, window: Window) -> bool:
         """Basics Station acknowledges only the frames that it transmits."""
@@ -248,11 +260,16 @@ class NetworkServer(ABC):
         return True
 
     def _send_event(self, session: Session, event: EncodedEvent, report: ReportedState | None = None) -> None:
+        self.send_event(session.ranch_id, session.dev_eui, event, report)
+
+    def send_event(
+        self, ranch_id: str, dev_eui: str, event: EncodedEvent, report: ReportedState | None = None
+    ) -> None:
         self.webhook_sender.send_webhook(
             Webhook(
                 self._events.time_s,
-                session.ranch_id,
-                session.dev_eui,
+                ranch_id,
+                dev_eui,
                 event.event_type,
                 event.query,
                 event.content_type,

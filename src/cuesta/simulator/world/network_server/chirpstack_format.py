@@ -53,6 +53,7 @@ class ChirpStackEncoder:
         self._events = context.events
         self._epoch = context.epoch
         self._get_server_time = context.get_server_time
+        self._get_arrival_time = context.get_arrival_time
         self._region = context.region
         self._is_protobuf = context.scenario.network_server.webhook_format == "protobuf"
         self._missing_ns_time_probability = context.scenario.network_server.missing_ns_time_probability
@@ -65,8 +66,7 @@ class ChirpStackEncoder:
     ) -> EncodedEvent:
         # Only the server's own gateway backend sets nsTime, so a roaming partner's receptions lack it.
         is_roaming = draw_event(self._stream, self._missing_ns_time_probability)
-        received_at = "" if is_roaming else self._format_time(signal.end_s)
-        gps_time = f"{convert_unix_to_gps_s(self._epoch + signal.end_s):.3f}s"
+        received_at = "" if is_roaming else _format_time(self._get_arrival_time(signal.end_s))
         fields = {
             "deduplicationId": draw_uuid(self._stream),
             "devAddr": session.device_address.lower(),
@@ -76,7 +76,7 @@ class ChirpStackEncoder:
             "fPort": frame.payload.port if frame.payload else 0,
             "confirmed": False,
             "data": frame.payload.data if frame.payload else b"",
-            "rxInfo": [self._build_rx_info(reception, received_at, gps_time) for reception in receptions],
+            "rxInfo": [self._build_rx_info(reception, received_at, signal.end_s) for reception in receptions],
             "txInfo": {"frequency": signal.frequency_hz, "modulation": build_modulation(signal.data_rate)},
             "regionConfigId": self._region.name.lower(),
         }
@@ -114,12 +114,15 @@ class ChirpStackEncoder:
     def encode_unknown_event(self, session: Session) -> EncodedEvent:
         return self._encode_event(self._stream.choice(("status", "location", "future")), session, {})
 
-    def _build_rx_info(self, reception: GatewayReception, received_at: str, gps_time: str) -> dict[str, Any]:
+    def _build_rx_info(self, reception: GatewayReception, received_at: str, end_s: float) -> dict[str, Any]:
+        gps_time = ""
+        if (error_s := reception.gateway.layout.gps_time_error_s) is not None:
+            gps_time = f"{convert_unix_to_gps_s(self._epoch + end_s + error_s):.3f}s"
         fields = {
             "gatewayId": reception.gateway.layout.eui.lower(),
             "uplinkId": self._stream.getrandbits(16),
             "nsTime": received_at,
-            "timeSinceGpsEpoch": gps_time if reception.gateway.layout.has_gps else "",
+            "timeSinceGpsEpoch": gps_time,
             "rssi": reception.rssi_dbm,
             "snr": reception.snr_db,
             "context": self._stream.randbytes(4),
@@ -137,7 +140,8 @@ class ChirpStackEncoder:
             "devEui": session.dev_eui.lower(),
             "deviceClassEnabled": "CLASS_A",
         }
-        document = {"time": self._format_time(self._events.time_s), "deviceInfo": device_info, **fields}
+        time = _format_time(self._get_server_time(self._events.time_s))
+        document = {"time": time, "deviceInfo": device_info, **fields}
         if self._is_protobuf:
             body = ParseDict(msgspec.to_builtins(document), message_type()).SerializeToString(
                 deterministic=True
@@ -145,8 +149,9 @@ class ChirpStackEncoder:
             return EncodedEvent(event_type, body, f"event={name}", "application/octet-stream")
         return EncodedEvent(event_type, msgspec.json.encode(document), f"event={name}")
 
-    def _format_time(self, time_s: float) -> str:
-        return datetime.fromtimestamp(self._get_server_time(time_s), UTC).isoformat()
+
+def _format_time(timestamp: float) -> str:
+    return datetime.fromtimestamp(timestamp, UTC).isoformat()
 
 
 def build_modulation(data_rate: DataRate, **extra_fields: bool) -> dict[str, Any]:

@@ -3,24 +3,27 @@
 from abc import ABC, abstractmethod
 from collections import defaultdict
 from dataclasses import dataclass
+from functools import partial
 from math import inf
 
 from cuesta.lorawan.airtime import compute_airtime_s
 from cuesta.lorawan.regions import Channel
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.gateway import TRANSMIT_GUARD_S, Gateway
-from cuesta.simulator.world.messages import GatewayStatus, MulticastRequest, QueueResponse, Webhook
+from cuesta.simulator.world.messages import GatewayStatus, MulticastRequest, QueueResponse
 from cuesta.simulator.world.network_server.base import NetworkServer
-from cuesta.simulator.world.network_server.tts import TASK_DELAY_S
-from cuesta.simulator.world.network_server.tts_messages import encode_multicast_failure
+from cuesta.simulator.world.network_server.tts import TASK_DELAY_S, TtsServer
+from cuesta.simulator.world.network_server.tts_format import FailureName
+from cuesta.simulator.world.network_server.tts_messages import Device
 from cuesta.simulator.world.randomness import draw_event
 
 TTS_MIN_LEAD_TIME_S = 2.5
 _TTS_SCHEDULING_LEAD_TIME_S = 5.2  # The frame is passed to the gateway this long before its time.
-_TTS_MIN_FRAME_INTERVAL_S = 1.0  # A frame that follows its session's previous one sooner is dropped.
+_TTS_MIN_FRAME_INTERVAL_S = 1.0  # A frame that follows its session's previous one sooner expires.
 # Without GPS, the server needs this many round trips of downlinks within this period to estimate the time.
 _TTS_MIN_ROUND_TRIP_COUNT = 5
 _TTS_ROUND_TRIP_PERIOD_S = 1800.0
+_MEDIAN_ROUND_TRIP_JITTER = 1.678  # The median of the sum of two exponential delays, in units of their mean.
 
 
 @dataclass(slots=True)
@@ -37,16 +40,22 @@ class MulticastScheduler(ABC):
         self._stream = context.create_stream("multicast")
         self._radio = server.radio
         self._queue_service = server.queue_service
-        self._webhook_sender = server.webhook_sender
 
     @abstractmethod
     def handle_request(self, request: MulticastRequest) -> QueueResponse: ...
 
-    def _transmit_frame(self, gateway: Gateway, request: MulticastRequest, start_s: float) -> GatewayStatus:
-        """Apply the limits that every downlink is subject to, and schedule the frame if it passes."""
+    def _get_gps_start_time(self, gateway: Gateway, request: MulticastRequest) -> float | None:
+        """Return when the gateway's GPS time shows `transmit_at`, or None if it has no such time."""
+        error_s = gateway.layout.gps_time_error_s
+        return None if error_s is None else request.transmit_at - self._context.epoch - error_s
+
+    def _find_refusal(
+        self, gateway: Gateway, request: MulticastRequest, start_s: float
+    ) -> GatewayStatus | None:
+        """Apply the limits that every downlink is subject to."""
         frequency_hz, data_rate = request.channel
         airtime_s = compute_airtime_s(len(request.phy_payload), data_rate, crc_enabled=False)
-        if start_s < self._events.time_s + TRANSMIT_GUARD_S:
+        if start_s < self._events.time_s + self._settings.backhaul_delay_s + TRANSMIT_GUARD_S:
             return "TOO_LATE"
         if gateway.has_conflict(start_s, airtime_s):
             return "COLLISION_PACKET"
@@ -54,8 +63,16 @@ class MulticastScheduler(ABC):
             start_s, airtime_s, frequency_hz
         ):
             return "DUTY_CYCLE_OVERFLOW"
-        if self._settings.basics_station and gateway.is_station_blocked(start_s, frequency_hz):
-            return "DUTY_CYCLE_OVERFLOW"
+        return None
+
+    def _transmit_frame(
+        self, gateway: Gateway, request: MulticastRequest, start_s: float
+    ) -> GatewayStatus | None:
+        """Return the gateway's acknowledgement. Basics Station sends none for a frame that it drops."""
+        if self._settings.basics_station and gateway.is_station_blocked(
+            start_s, request.channel.frequency_hz
+        ):
+            return None
         if draw_event(self._stream, self._settings.tx_failure_probability):
             return "INTERNAL_ERROR"
         self._radio.transmit_group_frame(gateway, start_s, request.channel, request.phy_payload)
@@ -63,12 +80,13 @@ class MulticastScheduler(ABC):
 
 
 class TtsMulticastScheduler(MulticastScheduler):
-    """The server accepts a push, and later reports a failure if no gateway can transmit it."""
+    """The server accepts a push, and later reports each gateway's acknowledgement or that none was asked."""
 
-    def __init__(self, context: CellContext, server: NetworkServer) -> None:
+    def __init__(self, context: CellContext, server: TtsServer) -> None:
         super().__init__(context, server)
-        # The key is the address and the channel.
-        self._sessions: defaultdict[tuple[int, Channel], _Session] = defaultdict(_Session)
+        self._server = server
+        # The key is the device id and the channel.
+        self._sessions: defaultdict[tuple[str, Channel], _Session] = defaultdict(_Session)
 
     def handle_request(self, request: MulticastRequest) -> QueueResponse:
         response = self._queue_service.admit_push(request.application_id)
@@ -77,50 +95,69 @@ class TtsMulticastScheduler(MulticastScheduler):
         assert request.nonce is not None
         time_s = self._events.time_s + response.delay_s
         lead_time_s = request.transmit_at - self._context.get_server_time(time_s)
-        session = self._sessions[request.nonce.address, request.channel]
+        session = self._sessions[request.device_id, request.channel]
         if lead_time_s < TTS_MIN_LEAD_TIME_S or request.nonce.frame_counter <= session.last_counter:
             return QueueResponse(400, response.delay_s)
         session.last_counter = request.nonce.frame_counter
         delay_s = max(TASK_DELAY_S, lead_time_s - _TTS_SCHEDULING_LEAD_TIME_S)
-        self._events.schedule(time_s + delay_s, self._schedule_frame, session, request)
+        task = partial(self._schedule_frame, session, request)
+        self._events.schedule(time_s + delay_s, self._server.submit_downlink_task, task)
         return response
 
     def _schedule_frame(self, session: _Session, request: MulticastRequest) -> None:
-        is_too_soon = request.transmit_at < session.last_transmit_at + _TTS_MIN_FRAME_INTERVAL_S
-        if is_too_soon or not self._queue_service.is_online:
+        if not self._queue_service.is_online:
             return
-        for gateway in map(self._radio.gateways.get, request.gateway_ids):
-            if (
-                gateway is None
-                or not gateway.is_online
-                or gateway.role in ("receive_only", "packet_broker", "relay")
-            ):
+        server_time = self._context.get_server_time(self._events.time_s)
+        if request.transmit_at < max(server_time, session.last_transmit_at + _TTS_MIN_FRAME_INTERVAL_S):
+            self._report_outcome(request, "downlink_expired")
+            return
+        connected_gateways = [
+            gateway
+            for gateway in map(self._radio.gateways.get, request.gateway_ids)
+            if gateway and gateway.is_online and gateway.role not in ("packet_broker", "relay")
+        ]
+        is_scheduled = False
+        for gateway in connected_gateways:
+            start_s = None if gateway.role == "receive_only" else self._draw_start_time(gateway, request)
+            if start_s is None or self._find_refusal(gateway, request, start_s):
                 continue
-            start_s = self._draw_start_time(gateway, request.transmit_at)
-            if start_s is not None and self._transmit_frame(gateway, request, start_s) == "OK":
-                session.last_transmit_at = request.transmit_at
-        if session.last_transmit_at != request.transmit_at:
-            time_s = self._events.time_s
-            body = encode_multicast_failure(
-                request.application_id, self._context.get_server_time(time_s), request.correlation_ids
-            )
-            self._webhook_sender.send_webhook(
-                Webhook(time_s, request.application_id, "", "downlink_failed", "", "application/json", body)
-            )
+            is_scheduled = True
+            session.last_transmit_at = request.transmit_at
+            status = self._transmit_frame(gateway, request, start_s)
+            if status and not draw_event(self._stream, self._settings.tx_ack_loss_probability):
+                self._report_outcome(request, None if status == "OK" else "transmission")
+        if not is_scheduled:
+            self._report_outcome(request, "absolute_time" if connected_gateways else "fixed_paths")
 
-    def _draw_start_time(self, gateway: Gateway, transmit_at: float) -> float | None:
-        """Return when the frame really starts, or None if the server cannot time it on this gateway."""
-        if gateway.layout.has_gps:
-            return transmit_at - self._context.epoch
-        if not self._has_round_trip_estimate(gateway):
-            return None
-        time_s = self._events.time_s
-        estimate_s = time_s + transmit_at - self._context.get_server_time(time_s)
-        return self._stream.gauss(estimate_s, self._settings.backhaul_jitter_s)
+    def _report_outcome(self, request: MulticastRequest, failure_name: FailureName | None) -> None:
+        item, nonce, encoder = request.item, request.nonce, self._server.encoder
+        assert item is not None and nonce is not None
+        device = Device(request.application_id, "", f"{nonce.address:08X}", request.device_id)
+        event = (
+            encoder.encode_downlink_failed(device, item, failure_name, nonce.frame_counter)
+            if failure_name
+            else encoder.encode_downlink_sent(device, item, nonce.frame_counter)
+        )
+        self._server.send_event(request.application_id, "", event)
+
+    def _draw_start_time(self, gateway: Gateway, request: MulticastRequest) -> float | None:
+        """Return when the frame really starts, or None if the server cannot time it on this gateway.
+
+        Without GPS time, the server maps its clock to the gateway's by the arrival of the latest uplink. It
+        also subtracts half the median round trip, so the frame is early by both delays.
+        """
+        start_s = self._get_gps_start_time(gateway, request)
+        if start_s is not None or not self._has_round_trip_estimate(gateway):
+            return start_s
+        time_s, settings = self._events.time_s, self._settings
+        jitter_s = settings.backhaul_jitter_s * (self._stream.expovariate(1) + _MEDIAN_ROUND_TRIP_JITTER / 2)
+        intended_s = time_s + request.transmit_at - self._context.get_server_time(time_s)
+        return intended_s - 2 * settings.backhaul_delay_s - jitter_s
 
     def _has_round_trip_estimate(self, gateway: Gateway) -> bool:
+        """Basics Station supplies round trips without downlinks."""
         frames = gateway.result.frames
-        return (
+        return self._settings.basics_station or (
             len(frames) >= _TTS_MIN_ROUND_TRIP_COUNT
             and frames[-_TTS_MIN_ROUND_TRIP_COUNT].start_s > self._events.time_s - _TTS_ROUND_TRIP_PERIOD_S
         )
@@ -131,18 +168,23 @@ class GatewayCommandScheduler(MulticastScheduler):
 
     def __init__(self, context: CellContext, server: NetworkServer) -> None:
         super().__init__(context, server)
-        self._gateways = {gateway.layout.eui.lower(): gateway for gateway in server.radio.gateways.values()}
+        self._gateways = {gateway.layout.eui.lower(): gateway for gateway in self._radio.gateways.values()}
 
     def handle_request(self, request: MulticastRequest) -> QueueResponse:
         if not self._queue_service.is_online:
             return QueueResponse(503)
-        statuses: list[GatewayStatus] = [
-            self._transmit_frame(gateway, request, request.transmit_at - self._context.epoch)
-            if gateway.layout.has_gps
-            else "GPS_UNLOCKED"
+        statuses = [
+            status
             for gateway in map(self._gateways.get, request.gateway_ids)
-            if gateway and gateway.is_online
+            if gateway and gateway.is_online and (status := self._send_command(gateway, request))
         ]
         if self._settings.basics_station:  # It acknowledges only the frames that it transmits.
             statuses = [status for status in statuses if status == "OK"]
         return QueueResponse(200, gateway_statuses=tuple(statuses))
+
+    def _send_command(self, gateway: Gateway, request: MulticastRequest) -> GatewayStatus | None:
+        if (start_s := self._get_gps_start_time(gateway, request)) is None:
+            return "GPS_UNLOCKED"
+        return self._find_refusal(gateway, request, start_s) or self._transmit_frame(
+            gateway, request, start_s
+        )

@@ -5,6 +5,9 @@ attempt closes both windows. It tries RX1 and then RX2 on each gateway, the best
 cannot be scheduled stays queued without an event; one that a gateway then refuses is lost.
 """
 
+from collections.abc import Callable
+from math import inf
+
 from cuesta.lorawan.airtime import compute_airtime_s
 from cuesta.lorawan.duty_cycle import PRIORITY_CEILINGS
 from cuesta.simulator.world.air import GatewayReception
@@ -15,7 +18,7 @@ from cuesta.simulator.world.messages import QueueItem
 from cuesta.simulator.world.network_server.base import NetworkServer
 from cuesta.simulator.world.network_server.frames import DataFrame, JoinAccept
 from cuesta.simulator.world.network_server.session import ReceivedUplink, Session
-from cuesta.simulator.world.network_server.tts_format import TtsEncoder
+from cuesta.simulator.world.network_server.tts_format import TtsEncoder, identify_device
 from cuesta.simulator.world.randomness import draw_event
 
 TASK_DELAY_S = 0.2
@@ -29,15 +32,26 @@ class TtsServer(NetworkServer):
     flushes_queue_on_join = False
     min_adr_uplink_count = 10
     answers_repetitions = True
-    _encoder: TtsEncoder
 
     def __init__(self, context: CellContext) -> None:
-        super().__init__(context, TtsEncoder(context))
+        self.encoder = TtsEncoder(context)
+        super().__init__(context, self.encoder)
+        self._consumer_free_s = -inf
+
+    def submit_downlink_task(self, run_task: Callable[[], None]) -> None:
+        """One consumer runs all tasks in order, and spends `downlink_task_s` on each."""
+        if not self._settings.downlink_task_s:
+            run_task()
+            return
+        self._consumer_free_s = (
+            max(self._consumer_free_s, self._events.time_s) + self._settings.downlink_task_s
+        )
+        self._events.schedule(self._consumer_free_s, run_task)
 
     def _answer_join(self, session: Session, uplink: ReceivedUplink, accept: JoinAccept) -> None:
         if path := self._find_path(uplink, self._get_open_windows(uplink), accept, ceiling=1.0):
             self._send_to_gateway(uplink, *path, accept)
-            self._send_event(session, self._encoder.encode_join_accept(session, accept.session_number))
+            self._send_event(session, self.encoder.encode_join_accept(session, accept.session_number))
 
     def _open_receive_windows(self, session: Session, uplink: ReceivedUplink) -> None:
         if session.queue or session.mac_command_bytes:
@@ -66,7 +80,10 @@ class TtsServer(NetworkServer):
 
     def _report_oversized_item(self, session: Session, item: QueueItem) -> None:
         self._send_event(
-            session, self._encoder.encode_downlink_failed(session, item, "application_downlink_too_long")
+            session,
+            self.encoder.encode_downlink_failed(
+                identify_device(session), item, "application_downlink_too_long"
+            ),
         )
 
     def _send_to_gateway(
@@ -83,13 +100,14 @@ class TtsServer(NetworkServer):
         item = session.queue.pop(0)
         if is_transmitted is None or draw_event(self._stream, self._settings.tx_ack_loss_probability):
             return
+        device = identify_device(session)
         if is_transmitted:
-            self._send_event(session, self._encoder.encode_downlink_sent(session, item, frame_counter))
+            self._send_event(session, self.encoder.encode_downlink_sent(device, item, frame_counter))
         else:
-            self._send_event(session, self._encoder.encode_downlink_failed(session, item, "transmission"))
+            self._send_event(session, self.encoder.encode_downlink_failed(device, item, "transmission"))
 
     def _get_open_windows(self, uplink: ReceivedUplink) -> list[Window]:
-        earliest_start_s = self._events.time_s + GATEWAY_LEAD_TIME_S
+        earliest_start_s = self._events.time_s + self._settings.backhaul_delay_s + GATEWAY_LEAD_TIME_S
         windows = uplink.transmission.get_receive_windows(self._region)
         return [window for window in windows if window.start_s >= earliest_start_s]
 

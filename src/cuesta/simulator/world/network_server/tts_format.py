@@ -26,6 +26,10 @@ from cuesta.simulator.world.network_server.tts_messages import (
     encode_uplinks,
 )
 
+FailureName = Literal[
+    "application_downlink_too_long", "transmission", "absolute_time", "fixed_paths", "downlink_expired"
+]
+
 _PATH_CONSTRAINTS = {
     "prefer_other": "DOWNLINK_PATH_CONSTRAINT_PREFER_OTHER",
     "receive_only": "DOWNLINK_PATH_CONSTRAINT_NEVER",
@@ -65,6 +69,7 @@ class TtsEncoder:
         self._events = context.events
         self._epoch = context.epoch
         self._get_server_time = context.get_server_time
+        self._get_arrival_time = context.get_arrival_time
         self._stream = context.create_stream("identifiers")
         self._locations = [
             msgspec.Raw(msgspec.json.encode(item)) for item in context.list_gateway_locations()
@@ -73,55 +78,52 @@ class TtsEncoder:
     def encode_uplink(
         self, session: Session, frame: DataFrame, signal: UplinkSignal, receptions: list[GatewayReception]
     ) -> EncodedEvent:
-        gps_time = datetime.fromtimestamp(round(self._epoch + signal.end_s, 3), UTC)
+        end_time = self._epoch + signal.end_s
         [body] = encode_uplinks(
-            _identify_device(session),
+            identify_device(session),
             frame,
             Channel(signal.frequency_hz, signal.data_rate),
-            self._get_server_time(signal.end_s),
+            self._get_arrival_time(signal.end_s),
             signal.end_s - signal.start_s,
-            [[_build_rx_metadata(reception, self._locations, gps_time) for reception in receptions]],
+            [[_build_rx_metadata(reception, self._locations, end_time) for reception in receptions]],
         )
         return EncodedEvent("uplink", body)
 
     def encode_join_accept(self, session: Session, session_number: int) -> EncodedEvent:
         message = {"session_key_id": build_session_key_id(session.dev_eui, session_number)}
-        return self._encode_message("join", session, "join_accept", message)
+        return self._encode_message("join", identify_device(session), "join_accept", message)
 
-    def encode_downlink_sent(self, session: Session, item: QueueItem, frame_counter: int) -> EncodedEvent:
+    def encode_downlink_sent(self, device: Device, item: QueueItem, frame_counter: int) -> EncodedEvent:
         return self._encode_message(
-            "downlink_sent", session, "downlink_sent", _build_downlink(item, frame_counter)
+            "downlink_sent", device, "downlink_sent", _build_downlink(item, frame_counter)
         )
 
     def encode_downlink_failed(
-        self,
-        session: Session,
-        item: QueueItem,
-        error_name: Literal["application_downlink_too_long", "transmission"],
+        self, device: Device, item: QueueItem, error_name: FailureName, frame_counter: int = 0
     ) -> EncodedEvent:
         message = {
-            "downlink": _build_downlink(item),
+            "downlink": _build_downlink(item, frame_counter),
             "error": {"namespace": "pkg/networkserver", "name": error_name},
         }
-        return self._encode_message("downlink_failed", session, "downlink_failed", message)
+        return self._encode_message("downlink_failed", device, "downlink_failed", message)
 
     def encode_unknown_event(self, session: Session) -> EncodedEvent:
         field_name = self._stream.choice(("service_data", "location_solved", "future_message"))
-        return self._encode_message("unknown", session, field_name, {"service": "simulator"})
+        return self._encode_message("unknown", identify_device(session), field_name, {"service": "simulator"})
 
     def _encode_message(
-        self, event_type: EventType, session: Session, field_name: str, message: object
+        self, event_type: EventType, device: Device, field_name: str, message: object
     ) -> EncodedEvent:
         time = self._get_server_time(self._events.time_s)
-        return EncodedEvent(event_type, encode_message(_identify_device(session), time, field_name, message))
+        return EncodedEvent(event_type, encode_message(device, time, field_name, message))
 
 
-def _identify_device(session: Session) -> Device:
+def identify_device(session: Session) -> Device:
     return Device(session.ranch_id, session.dev_eui, session.device_address)
 
 
 def _build_rx_metadata(
-    reception: GatewayReception, locations: list[msgspec.Raw], gps_time: datetime
+    reception: GatewayReception, locations: list[msgspec.Raw], end_time: float
 ) -> RxMetadata:
     gateway, role = reception.gateway.layout, reception.gateway.role
     metadata = RxMetadata(
@@ -130,9 +132,10 @@ def _build_rx_metadata(
         channel_rssi=reception.rssi_dbm,
         snr=reception.snr_db or None,
         location=locations[reception.gateway.index],
-        gps_time=gps_time if gateway.has_gps and role != "relay" else None,
         downlink_path_constraint=_PATH_CONSTRAINTS.get(role, ""),
     )
+    if gateway.gps_time_error_s is not None and role != "relay":
+        metadata.gps_time = datetime.fromtimestamp(round(end_time + gateway.gps_time_error_s, 3), UTC)
     if role == "packet_broker":
         metadata.gateway_ids = {"gateway_id": "packetbroker"}
         metadata.packet_broker = {

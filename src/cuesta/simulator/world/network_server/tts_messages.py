@@ -25,8 +25,9 @@ _VERSION_IDS = Raw(
 
 class Device(NamedTuple):
     application_id: str
-    dev_eui: str
+    dev_eui: str  # A multicast device has none.
     device_address: str = "00000001"
+    multicast_device_id: str = ""
 
 
 class RxMetadata(Struct, omit_defaults=True, gc=False):
@@ -65,18 +66,6 @@ def build_session_key_id(dev_eui: str, session_number: int) -> bytes:
 
 def encode_message(device: Device, time: float, field_name: str, message: object) -> bytes:
     return msgspec.json.encode(_build_envelope(device, time, field_name, message))
-
-
-def encode_multicast_failure(application_id: str, time: float, correlation_ids: tuple[str, ...]) -> bytes:
-    """A multicast device has no DevEUI."""
-    failure = {
-        "downlink": {"correlation_ids": correlation_ids},
-        "error": {"namespace": "pkg/networkserver", "name": "absolute_time"},
-    }
-    ids = {"device_id": "multicast", "application_ids": {"application_id": application_id}}
-    return msgspec.json.encode(
-        {"end_device_ids": ids, "received_at": datetime.fromtimestamp(time, UTC), "downlink_failed": failure}
-    )
 
 
 def encode_uplinks(
@@ -123,12 +112,12 @@ def encode_uplinks(
 
 
 def _build_envelope(device: Device, time: float, field_name: str, message: object) -> dict[str, object]:
+    euis = {"dev_eui": device.dev_eui, "join_eui": "0200000000000001"} if device.dev_eui else {}
     return {
         "end_device_ids": {
-            "device_id": DEVICE_ID_PREFIX + device.dev_eui.lower(),
+            "device_id": device.multicast_device_id or DEVICE_ID_PREFIX + device.dev_eui.lower(),
             "application_ids": {"application_id": device.application_id},
-            "dev_eui": device.dev_eui,
-            "join_eui": "0200000000000001",
+            **euis,
             "dev_addr": device.device_address,
         },
         "correlation_ids": [f"gs:uplink:{int(time * 1e6):026X}"],

@@ -11,7 +11,7 @@ from cuesta.lorawan.data_rate_index import decode_downlink_data_rate
 from cuesta.lorawan.frame_security import FrameNonce
 from cuesta.lorawan.multicast import build_phy_payload
 from cuesta.lorawan.regions import Channel
-from cuesta.simulator.world.messages import MulticastRequest
+from cuesta.simulator.world.messages import MulticastRequest, QueueItem
 from cuesta.simulator.world.network_server.tts_messages import DEVICE_ID_PREFIX
 
 
@@ -102,6 +102,7 @@ class MulticastDeviceRegistry:
             transmit_at=item.class_b_c.absolute_time.timestamp(),
             gateway_ids=tuple(path.gateway_ids.get("gateway_id", "") for path in item.class_b_c.gateways),
             application_id=application_id,
+            device_id=device_id,
+            item=QueueItem(item.f_port, item.frm_payload, correlation_ids=item.correlation_ids),
             nonce=nonce,
-            correlation_ids=item.correlation_ids,
         )
