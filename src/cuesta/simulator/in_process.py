@@ -27,7 +27,7 @@ from cuesta.reconciler.downlinks.machine import Signal
 from cuesta.reconciler.downlinks.tracker import DownlinkTracker, Wakeup
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.simulator.scenario import SPLIT_LEAD_TIME_S, Scenario
+from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.cell import Cell
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.layout import CellLayout, CollarLayout
@@ -65,22 +65,27 @@ class CellRun:
             for ranch in layout.ranches
             for herd in ranch.herds
         }
-        self._unsplit_records: list[tuple[RanchReconciler, CollarRecord]] = []
+        self._regrouping_at_s = layout.ranches[0].regrouping_at_s
+        self._regrouped_records: list[tuple[RanchReconciler, CollarRecord]] = []
         for ranch in layout.ranches:
             reconciler = self.reconcilers[ranch.ranch_id]
             for herd in ranch.herds:
-                for record in self._initial_records[ranch.ranch_id, herd.herd_id]:
-                    reconciler.update_collar(structs.replace(record, herd_id=herd.parent_id or herd.herd_id))
-                    if herd.parent_id:
-                        self._unsplit_records.append((reconciler, record))
+                for collar, record in zip(
+                    herd.collars, self._initial_records[ranch.ranch_id, herd.herd_id], strict=True
+                ):
+                    reconciler.update_collar(
+                        structs.replace(record, herd_id=collar.former_herd_id or herd.herd_id)
+                    )
+                    if collar.former_herd_id:
+                        self._regrouped_records.append((reconciler, record))
 
     def advance(self, until_s: float) -> None:
         """Run to `until_s`, or until the cell has converged."""
-        if self._unsplit_records and until_s >= -SPLIT_LEAD_TIME_S:
-            self._run_events(-SPLIT_LEAD_TIME_S)
-            for reconciler, record in self._unsplit_records:
+        if self._regrouped_records and until_s >= self._regrouping_at_s:
+            self._run_events(self._regrouping_at_s)
+            for reconciler, record in self._regrouped_records:
                 reconciler.update_collar(record)
-            self._unsplit_records.clear()
+            self._regrouped_records.clear()
         self._run_events(until_s)
 
     def _run_events(self, until_s: float) -> None:

@@ -13,7 +13,6 @@ from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 
 # This is the number of earlier fences that a herd needs, by shape.
 REQUIRED_FENCE_COUNTS = {"new": 0, "rotate": 0, "release": 0, "strip": 1, "redraw": 1, "return": 2}
-SPLIT_LEAD_TIME_S = 60  # With `fleet.split_herds`, the herds are split this long before time 0.
 
 # Every float has an upper bound, which also refuses TOML's inf and nan.
 Fraction = Annotated[float, Meta(ge=0, le=1)]
@@ -57,6 +56,8 @@ class FleetSettings(_Table, frozen=True):
     herd_size: Annotated[int, Meta(ge=1)] = 110
     herd_radius_m: Annotated[float, Meta(gt=0, le=10_000)] = 300.0
     split_herds: bool = False
+    regrouped_fraction: Fraction = 0.0
+    regrouping_lead_s: PositiveSeconds = 60.0
     extra_gateways: dict[str, Annotated[int, Meta(ge=0, le=100)]] = field(default_factory=dict)
     gateway_sites: dict[str, tuple[Longitude, Latitude]] = field(default_factory=dict)
     only_ranches: tuple[str, ...] = ()
@@ -285,8 +286,12 @@ class Scenario(_Table, frozen=True):
     faults: tuple[Fault, ...] = ()
 
     def __post_init__(self) -> None:
-        if self.fleet.split_herds and self.warmup_s < SPLIT_LEAD_TIME_S:
-            raise ValueError(f"fleet.split_herds requires a warmup_s of at least {SPLIT_LEAD_TIME_S}")
+        lead_s = self.fleet.regrouping_lead_s
+        for key in ("split_herds", "regrouped_fraction"):
+            if getattr(self.fleet, key) and self.warmup_s < lead_s:
+                raise ValueError(
+                    f"fleet.{key} requires a warmup_s of at least {lead_s:g} (regrouping_lead_s)"
+                )
         for index, wave in enumerate(self.edits):
             self._check_wave(index, wave)
         for index, fault in enumerate(self.faults):

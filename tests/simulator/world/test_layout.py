@@ -3,6 +3,7 @@ from math import dist, inf
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from cuesta.protocol.fence import convert_to_degrees, snap_point
 from cuesta.simulator.scenario_loading import load_scenario
@@ -75,6 +76,20 @@ def test_custom_cell_has_a_gateway_near_each_herd():
     ]
 
 
+def test_regrouped_collars_come_from_one_other_herd_and_nothing_else_changes():
+    overrides = ["warmup_s=600", "fleet.regrouping_lead_s=600"]
+    [unchanged], [regrouped] = (
+        build_layout(load_scenario("interop", [*overrides, f"fleet.regrouped_fraction={value}"]))[0].ranches
+        for value in (0, 0.4)
+    )
+    assert regrouped.regrouping_at_s == -600
+    for herd, unchanged_herd in zip(regrouped.herds, unchanged.herds, strict=True):
+        former_ids = [collar.former_herd_id for collar in herd.collars if collar.former_herd_id]
+        assert 10 < len(former_ids) < 30
+        assert len(set(former_ids)) == 1 and herd.herd_id not in former_ids
+        assert [replace(collar, former_herd_id=None) for collar in herd.collars] == unchanged_herd.collars
+
+
 def test_split_herds_have_the_same_collars_and_their_own_replacements():
     overrides = ["warmup_s=60", "collar.replaced_fraction=0.2"]
     [whole], [split] = (
@@ -82,10 +97,9 @@ def test_split_herds_have_the_same_collars_and_their_own_replacements():
         for value in ("false", "true")
     )
     first_half, second_half = split.herds[:2]
-    assert (first_half.parent_id, second_half.parent_id) == (None, first_half.herd_id)
     assert (first_half.collars, second_half.collars) == (
         whole.herds[0].collars[::2],
-        whole.herds[0].collars[1::2],
+        [replace(collar, former_herd_id=first_half.herd_id) for collar in whole.herds[0].collars[1::2]],
     )
     herd_ids = {collar.dev_eui: herd.herd_id for herd in split.herds for collar in herd.collars}
     assert [each.herd_id for each in split.replacements] == [

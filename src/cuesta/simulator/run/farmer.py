@@ -19,7 +19,6 @@ from cuesta.schema.edits import EditRequest, SavedEdit
 from cuesta.schema.ranches import Ranch, RanchRequest
 from cuesta.simulator.operations.translation import parse_warnings
 from cuesta.simulator.run.recorder import Recorder
-from cuesta.simulator.scenario import SPLIT_LEAD_TIME_S
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.layout import CollarLayout, HerdLayout, RanchLayout, Replacement
 from cuesta.simulator.world.results import PredictedTimes
@@ -40,7 +39,7 @@ class Clock(Protocol):
 async def register_ranch(client: RanchClient, ranch: RanchLayout, queue_limit: int | None) -> Ranch:
     await client.put_ranch(RanchRequest(name=ranch.name, queue_limit=queue_limit))
     await client.register_collars(
-        _build_registration(herd.parent_id or herd.herd_id, collar)
+        _build_registration(collar.former_herd_id or herd.herd_id, collar)
         for herd in ranch.herds
         for collar in herd.collars
     )
@@ -84,7 +83,11 @@ class Farmer:
             for herd in self._ranch.herds
         ]
         tasks.append(self._perform_releases([edit for edit in edits if edit.is_release]))
-        tasks += [self._split_herd(herd) for herd in self._ranch.herds if herd.parent_id]
+        tasks += [
+            self._regroup_collars(herd)
+            for herd in self._ranch.herds
+            if any(collar.former_herd_id for collar in herd.collars)
+        ]
         self.unfinished_task_count = len(tasks)
         return tasks
 
@@ -97,13 +100,15 @@ class Farmer:
                 await self._replace_collar(action)
         self.unfinished_task_count -= 1
 
-    async def _split_herd(self, new_herd: HerdLayout) -> None:
+    async def _regroup_collars(self, new_herd: HerdLayout) -> None:
         """No fence exists yet, so the history lists these collars under `new_herd` from its start."""
-        await self._clock.sleep_until(-SPLIT_LEAD_TIME_S)
+        await self._clock.sleep_until(self._ranch.regrouping_at_s)
         while True:
             try:
                 await self._client.register_collars(
-                    _build_registration(new_herd.herd_id, collar) for collar in new_herd.collars
+                    _build_registration(new_herd.herd_id, collar)
+                    for collar in new_herd.collars
+                    if collar.former_herd_id
                 )
                 break
             except UnavailableError as error:

@@ -52,6 +52,7 @@ class CollarLayout(Struct, frozen=True, gc=False):
     silent_from_s: float = inf
     is_deaf: bool = False
     storage_loss_at_s: float = inf
+    former_herd_id: str | None = None  # This herd has the collar until its ranch's `regrouping_at_s`.
     key: bytes | None = None  # If this is None, the key is derived from the fleet key.
     # A field from here on that is None is drawn as the scenario says.
     firmware: Collar | None = None
@@ -66,7 +67,6 @@ class HerdLayout(Struct, frozen=True):
     herd_id: str
     center: Position
     collars: list[CollarLayout]
-    parent_id: str | None = None  # This is the herd that has these collars until shortly before time 0.
 
 
 class GatewayLayout(Struct, frozen=True):
@@ -96,6 +96,7 @@ class RanchLayout(Struct, frozen=True):
     replacements: list[Replacement]
     # These devices are known to the network server, but not to the backend.
     unregistered_devices: list[CollarLayout]
+    regrouping_at_s: float = 0.0
 
     def list_devices(self) -> list[CollarLayout]:
         """Return every device that transmits at some time."""
@@ -211,6 +212,7 @@ class _RanchBuilder:
         self._stream = create_stream(scenario.seed, "ranch", ranch_id)
         self._gps_stream = create_stream(scenario.seed, "gateway_gps", ranch_id)
         self._time_stream = create_stream(scenario.seed, "gateway_time", ranch_id)
+        self._regrouping_stream = create_stream(scenario.seed, "regrouping", ranch_id)
         self._server = scenario.network_server
         self._replacements: list[Replacement] = []
 
@@ -234,18 +236,48 @@ class _RanchBuilder:
             for serial in range(self._fleet.unregistered_devices_per_ranch)
         ]
         gateways = self._build_gateways(west_m, herds, projection)
+        herds = [self._draw_former_herds(herd, herds) for herd in herds]
         if self._fleet.split_herds:
             herds = [half for herd in herds for half in self._split_herd(herd)]
         name = f"{area_name} {self._number}"
-        return RanchLayout(self._ranch_id, name, herds, gateways, self._replacements, unregistered_devices)
+        return RanchLayout(
+            self._ranch_id,
+            name,
+            herds,
+            gateways,
+            self._replacements,
+            unregistered_devices,
+            -self._fleet.regrouping_lead_s,
+        )
+
+    def _draw_former_herds(self, herd: HerdLayout, herds: list[HerdLayout]) -> HerdLayout:
+        """Let a share of the collars come from the nearest other herd."""
+        stream = self._regrouping_stream
+        other_herds = (other for other in herds if other is not herd)
+        neighbour = min(other_herds, key=lambda other: dist(herd.center, other.center), default=None)
+        if neighbour is None:
+            return herd
+        collars = [
+            structs.replace(collar, former_herd_id=neighbour.herd_id)
+            if draw_event(stream, self._fleet.regrouped_fraction)
+            else collar
+            for collar in herd.collars
+        ]
+        return structs.replace(herd, collars=collars)
 
     def _split_herd(self, herd: HerdLayout) -> list[HerdLayout]:
         """Move every second collar to a new herd at the same position."""
-        new_herd = HerdLayout(f"{herd.herd_id}b", herd.center, herd.collars[1::2], parent_id=herd.herd_id)
+        moved_collars = [
+            structs.replace(collar, former_herd_id=collar.former_herd_id or herd.herd_id)
+            for collar in herd.collars[1::2]
+        ]
+        new_herd = HerdLayout(f"{herd.herd_id}b", herd.center, moved_collars)
         moved_dev_euis = {collar.dev_eui for collar in new_herd.collars}
         self._replacements = [
-            structs.replace(each, herd_id=new_herd.herd_id) if each.old_dev_eui in moved_dev_euis else each
-            for each in self._replacements
+            structs.replace(replacement, herd_id=new_herd.herd_id)
+            if replacement.old_dev_eui in moved_dev_euis
+            else replacement
+            for replacement in self._replacements
         ]
         return [structs.replace(herd, collars=herd.collars[::2]), new_herd] if moved_dev_euis else [herd]
 
