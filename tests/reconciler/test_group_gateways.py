@@ -12,7 +12,7 @@ from tests.reconciler.test_groups import COLLAR_COUNT, SETTLED_S, Herd
 
 def remove_gps(herd):
     for gateway in herd.run.cell._radio.gateways.values():
-        gateway.layout = replace(gateway.layout, has_gps=False)
+        gateway.layout = replace(gateway.layout, gps_time_error_s=None)
 
 
 def record_frames(herd):
