@@ -2,6 +2,7 @@
 
 SHORT_VERSION_BITS = 20
 LONG_VERSION_BITS = 28
+SMALL_VERSION_BITS = 13
 
 
 class DecodeError(ValueError):
@@ -34,6 +35,16 @@ class BitWriter:
         self.write(is_long, 1)
         self.write(version, LONG_VERSION_BITS if is_long else SHORT_VERSION_BITS)
 
+    def write_small_version(self, version: int) -> None:
+        if version < 1 << SMALL_VERSION_BITS:
+            self.write(version, 1 + SMALL_VERSION_BITS)
+        else:
+            self.write(1, 1)
+            self.write_version(version)
+
+    def write_bytes(self, data: bytes) -> None:
+        self.write(int.from_bytes(data), 8 * len(data))
+
     def write_rice(self, value: int, parameter: int) -> None:
         """Write a signed `value` as a unary quotient and a remainder of `parameter` bits."""
         quotient, remainder = divmod(zigzag_encode(value), 1 << parameter)
@@ -61,6 +72,12 @@ class BitReader:
     def read_version(self) -> int:
         return self.read(LONG_VERSION_BITS if self.read(1) else SHORT_VERSION_BITS)
 
+    def read_small_version(self) -> int:
+        return self.read_version() if self.read(1) else self.read(SMALL_VERSION_BITS)
+
+    def read_bytes(self, byte_count: int) -> bytes:
+        return self.read(8 * byte_count).to_bytes(byte_count)
+
     def read_rice(self, parameter: int) -> int:
         quotient = 0
         while not self.read(1):
@@ -70,8 +87,11 @@ class BitReader:
 
     def read_remaining_bytes(self) -> bytes:
         """Read at least one byte. The stream must be at a byte boundary."""
-        byte_count = max(self._remaining_bits // 8, 1)
-        return self.read(8 * byte_count).to_bytes(byte_count)
+        return self.read_bytes(max(self.remaining_byte_count, 1))
+
+    @property
+    def remaining_byte_count(self) -> int:
+        return self._remaining_bits // 8
 
     def read_padding(self) -> None:
         """Require that only the zero bits of a final partial byte remain."""

@@ -23,6 +23,7 @@ _FIRST_COUNTED_ROUND = 58_000_000  # This round was in 2025. Frame counters fit 
 class GroupWindow(Struct, frozen=True, gc=False):
     start_ms: int  # This is the nominal start of a frame's preamble.
     frame_counters: range  # A frame with any other LoRaWAN frame counter is a replay.
+    session_period: int = 0
 
 
 class Burst(Struct, frozen=True, gc=False):

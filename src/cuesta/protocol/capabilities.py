@@ -1,4 +1,4 @@
-"""What a protocol 2 collar announces. The defaults describe a protocol 1 collar."""
+"""What a collar of protocol 2 or 3 announces. The defaults describe a protocol 1 collar."""
 
 from functools import lru_cache
 
@@ -8,6 +8,7 @@ from cuesta.protocol.bits import DecodeError
 
 CAPABILITY_BITS = 24
 GROUPS_BIT = 1
+PROTOCOL_3_BIT = 1 << CAPABILITY_BITS  # The FPort announces protocol 3, so only the stored form has this bit.
 MIN_LIBRARY_SIZE = 8  # The capabilities field counts the library size in multiples of this value.
 MIN_DOWNLINK_BYTES = 51  # This size fits every downlink data rate of EU868, US915 and AU915.
 MAX_DOWNLINK_BYTES = 242
@@ -22,7 +23,12 @@ class Capabilities(Struct, frozen=True, gc=False):
     short_reports: bool = False
     timed_hints: bool = False
     corrections: bool = False
-    groups: bool = False
+    groups: bool = False  # Without `is_protocol_3`, these are groups with a shared key.
+    is_protocol_3: bool = False
+
+    @property
+    def has_signed_groups(self) -> bool:
+        return self.groups and self.is_protocol_3
 
     @property
     def known_fence_count(self) -> int:
@@ -40,12 +46,13 @@ class Capabilities(Struct, frozen=True, gc=False):
             | self.timed_hints << 2
             | self.corrections << 1
             | self.groups * GROUPS_BIT
+            | self.is_protocol_3 * PROTOCOL_3_BIT
         )
 
     @classmethod
     @lru_cache(maxsize=64)  # A fleet has few firmware versions, and its collars share the result.
     def from_int(cls, value: int) -> "Capabilities":
-        library_size, plan_size = (value >> 19) * MIN_LIBRARY_SIZE, value >> 14 & 0x1F
+        library_size, plan_size = (value >> 19 & 0x1F) * MIN_LIBRARY_SIZE, value >> 14 & 0x1F
         max_downlink_bytes = value >> 6 & 0xFF
         if not (
             library_size and plan_size and MIN_DOWNLINK_BYTES <= max_downlink_bytes <= MAX_DOWNLINK_BYTES
@@ -63,6 +70,7 @@ class Capabilities(Struct, frozen=True, gc=False):
             timed_hints=bool(value & 1 << 2),
             corrections=bool(value & 1 << 1),
             groups=bool(value & GROUPS_BIT),
+            is_protocol_3=bool(value & PROTOCOL_3_BIT),
         )
 
 
@@ -73,3 +81,6 @@ REFERENCE_CAPABILITIES = Capabilities(
 )
 # This describes Cuesta's newest firmware, which adds corrections and group delivery.
 GROUP_CAPABILITIES = structs.replace(REFERENCE_CAPABILITIES, corrections=True, groups=True)
+PROTOCOL_3_CAPABILITIES = structs.replace(
+    REFERENCE_CAPABILITIES, corrections=True, groups=True, is_protocol_3=True
+)

@@ -14,15 +14,17 @@ from contextlib import suppress
 from dataclasses import replace
 
 from cuesta.protocol.bits import DecodeError
+from cuesta.protocol.bodies import BodyContent, decode_body
 from cuesta.protocol.bursts import CYCLE_MS, ROUND_MS, Burst
 from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES, NO_CAPABILITIES, Capabilities
-from cuesta.protocol.encoding import decode_fence, is_delta
+from cuesta.protocol.encoding import is_delta
 from cuesta.protocol.enforcer import Enforcer
 from cuesta.protocol.fence import Assignment, Point
 from cuesta.protocol.flash import Flash
 from cuesta.protocol.fragment import (
     LOW_POWER_REPORT_COUNT,
     NO_HINT,
+    PORT,
     Fragment,
     PollHint,
     Transfer,
@@ -30,13 +32,7 @@ from cuesta.protocol.fragment import (
 )
 from cuesta.protocol.group import decode_setup
 from cuesta.protocol.group_fragment import build_checksum_identity, decode_group_fragment
-from cuesta.protocol.move_list import (
-    DUE_NOTICE_PREFIX,
-    MoveList,
-    decode_move_list,
-    is_move_list,
-    list_kept_moves,
-)
+from cuesta.protocol.move_list import DUE_NOTICE_PREFIX, list_kept_moves
 from cuesta.protocol.report import (
     MAX_REPORT_BYTES,
     NO_RECEIPT,
@@ -55,9 +51,7 @@ from cuesta.protocol.reporter import Reporter
 from cuesta.protocol.tags import (
     TAG_BYTES,
     ReceiptKind,
-    compute_checksum,
     compute_due_notice_checksum,
-    compute_move_list_checksum,
     compute_receipt_tag,
 )
 
@@ -67,6 +61,9 @@ TRANSFER_TIMEOUT_S = 12 * 3600
 
 
 class Collar:
+    """A collar of protocol 1 or 2."""
+
+    report_port = PORT
     flash: Flash
     # It is called with the state after each activation, also if several moves become due together.
     activation_listener: Callable[[Flash], None] | None = None
@@ -91,6 +88,7 @@ class Collar:
         self._checksum_signer = self._key, self.dev_eui
         self._has_heard_group = False
         self._take_hint(NO_HINT)
+        self._remaining_acknowledgements = 0
         self._reporter = Reporter()
         self.is_low_power = False  # The latest report must be sent with POWER_REDUCTION_DB less power.
         self.enforcer = Enforcer()
@@ -117,11 +115,16 @@ class Collar:
             fragment = decode_fragment(payload, self.capabilities.timed_hints)
         except DecodeError:
             return
-        if self.capabilities.groups and not fragment.transfer.version:
+        if fragment.transfer.version or not self._receive_command(fragment.data):
+            self._receive_fragment(fragment, (self._key, self.dev_eui))
+
+    def _receive_command(self, data: bytes) -> bool:
+        """Process the data of a fragment of version 0. Return whether no other rule applies to it."""
+        if self.capabilities.groups:
             with suppress(DecodeError):
-                self._apply_group_setup(fragment.data)
-                return
-        self._receive_fragment(fragment, (self._key, self.dev_eui))
+                self._apply_group_setup(data)
+                return True
+        return False
 
     def receive_group_frame(self, payload: bytes, now: float) -> bool:
         """Process a frame of the group's multicast session. Return whether it names this collar."""
@@ -180,13 +183,29 @@ class Collar:
         self, position: Point | None, battery_percent: int, max_payload_bytes: int = MAX_REPORT_BYTES
     ) -> bytes:
         """Process `position` as a fix, and return the payload of the next uplink."""
-        active = ActiveSection(self._active_receipt, self.observe_position(position))
+        containment = self.observe_position(position)
+        self.is_low_power = (
+            self._hint.lowers_power
+            and self._reports_since_hint < LOW_POWER_REPORT_COUNT
+            and not (self._parts or self._remaining_acknowledgements)
+            and containment is not Containment.ESCAPED
+        )
+        payload = self._build_payload(position, battery_percent, min(max_payload_bytes, MAX_REPORT_BYTES))
+        self._reports_since_hint += 1
+        self._remaining_acknowledgements = max(0, self._remaining_acknowledgements - 1)
+        return payload
+
+    @property
+    def _handover_state(self) -> HandoverState:
+        return HandoverState(min(len(self.flash.open_fences), HandoverState.STRAGGLING))
+
+    def _build_payload(self, position: Point | None, battery_percent: int, max_payload_bytes: int) -> bytes:
+        active = ActiveSection(self._active_receipt, self.enforcer.containment)
         status = None
         if self.is_protocol_2:
-            handover = HandoverState(min(len(self.flash.open_fences), HandoverState.STRAGGLING))
             status = StatusSection(
                 has_valid_time=self.clock_offset_s is not None,
-                handover=handover,
+                handover=self._handover_state,
                 capabilities=self.capabilities,
                 group_label=self.flash.membership.group.label if self.flash.membership else 0,
                 has_heard_group=self._has_heard_group,
@@ -194,15 +213,8 @@ class Collar:
         receipts = self._stored_receipts
         telemetry = TelemetrySection(position, battery_percent)
         state = Report(active, self._progress, receipts[-1], telemetry, status, receipts[:-1])
-        self.is_low_power = (
-            self._hint.lowers_power
-            and self._reports_since_hint < LOW_POWER_REPORT_COUNT
-            and not (self._parts or self._reporter.remaining_acknowledgements)
-            and active.containment is not Containment.ESCAPED
-        )
-        self._reports_since_hint += 1
         return self._reporter.build_payload(
-            state, self.flash.active.fence, self._now, min(max_payload_bytes, MAX_REPORT_BYTES)
+            state, self.flash.active.fence, self._now, max_payload_bytes, self._remaining_acknowledgements > 0
         )
 
     @property
@@ -222,7 +234,7 @@ class Collar:
         return self._get_untimed_interval(idle_interval_s, transfer_interval_s)
 
     def _get_untimed_interval(self, idle_interval_s: float, transfer_interval_s: float) -> float:
-        if not (self._parts or self._reporter.remaining_acknowledgements):
+        if not (self._parts or self._remaining_acknowledgements):
             return idle_interval_s
         return min(self._hint.interval_s or transfer_interval_s, idle_interval_s)
 
@@ -235,7 +247,11 @@ class Collar:
         self._reports_since_hint = 0
 
     def _start_acknowledging(self) -> None:
-        self._reporter.remaining_acknowledgements = self._hint.acknowledgement_count
+        self._remaining_acknowledgements = self._hint.acknowledgement_count
+        self._repeat_receipts()
+
+    def _repeat_receipts(self) -> None:
+        """Put the receipts in the next few reports."""
         self._reporter.start_tagging()
 
     def _is_due(self, move: Assignment) -> bool:
@@ -268,31 +284,30 @@ class Collar:
 
     def _accept_body(self, transfer: Transfer, body: bytes) -> None:
         """Store or activate the moves in `body`, or raise `DecodeError` and change nothing."""
-        flash = self.flash
-        encoded = body[:-TAG_BYTES]
-        key, identity = self._checksum_signer
-        kept_moves = []
-        if self.is_protocol_2 and is_move_list(body):
-            timeline = (flash.active, *flash.stored_moves)
-            move_list = decode_move_list(encoded, transfer.version, transfer.is_raw, flash.library, timeline)
-            checksum = compute_move_list_checksum(key, identity, move_list.moves, move_list.is_first_due)
-            kept_moves = list_kept_moves(flash.stored_moves, move_list.moves[0].activate_at)
-        else:
-            assignment = Assignment(transfer.version, *decode_fence(encoded, transfer.is_raw, flash.library))
-            move_list = MoveList((assignment,))
-            checksum = compute_checksum(key, identity, assignment)
-        if checksum != body[-TAG_BYTES:]:
+        content = self._decode_body(transfer.version, transfer.is_raw, body[:-TAG_BYTES])
+        if content.compute_checksum(*self._checksum_signer) != body[-TAG_BYTES:]:
             raise DecodeError("checksum does not match")
-        if not self.capabilities.handover and any(move.predecessors for move in move_list.moves):
+        self._accept_content(content)
+
+    def _decode_body(self, version: int, is_raw: bool, encoded: bytes) -> BodyContent:
+        flash = self.flash
+        timeline = (flash.active, *flash.stored_moves) if self.is_protocol_2 else None
+        return decode_body(encoded, version, is_raw, flash.library, timeline)
+
+    def _accept_content(self, content: BodyContent) -> None:
+        """Store or activate the authentic `content`, or raise `DecodeError` and change nothing."""
+        flash, first = self.flash, content.moves[0]
+        kept_moves = list_kept_moves(flash.stored_moves, first.activate_at) if content.is_move_list else []
+        if not self.capabilities.handover and any(move.predecessors for move in content.moves):
             raise DecodeError("handover is not supported")
-        if not self.capabilities.corrections and any(move.predecessor_set for move in move_list.moves):
+        if not self.capabilities.corrections and any(move.predecessor_set for move in content.moves):
             raise DecodeError("a predecessor set is not supported")
-        moves = (*kept_moves, *move_list.moves)
-        due_version = transfer.version * move_list.is_first_due
+        moves = (*kept_moves, *content.moves)
+        due_version = first.version * content.is_first_due
         future_count = sum(move.version > due_version and not self._is_due(move) for move in moves)
         if future_count > self.capabilities.plan_size:
             raise DecodeError(f"{future_count} stored moves exceed plan_size {self.capabilities.plan_size}")
-        flash = flash.add_to_library(move_list.moves, self.capabilities.library_size)
+        flash = flash.add_to_library(content.moves, self.capabilities.library_size)
         self._activate_due_moves(replace(flash, stored_moves=moves), due_version)
 
     def _activate_due_moves(self, flash: Flash, due_version: int = 0) -> None:
@@ -306,7 +321,7 @@ class Collar:
             if self.activation_listener:
                 self.activation_listener(flash)
             self._highest_active_version = move.version
-            self._reporter.start_tagging()
+            self._repeat_receipts()
         self._write_flash(flash)
 
     def _write_flash(self, flash: Flash) -> None:

@@ -10,18 +10,14 @@ from functools import lru_cache, partial
 from typing import NamedTuple
 
 from cuesta.protocol.bits import SHORT_VERSION_BITS, BitReader, BitWriter, DecodeError
+from cuesta.protocol.bodies import BodyContent
 from cuesta.protocol.capabilities import MIN_DOWNLINK_BYTES
 from cuesta.protocol.encoding import encode_fence, list_delta_bases
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.move_list import DUE_NOTICE_PREFIX, MoveList, encode_move_list
-from cuesta.protocol.tags import (
-    TAG_BYTES,
-    compute_checksum,
-    compute_due_notice_checksum,
-    compute_move_list_checksum,
-)
+from cuesta.protocol.tags import TAG_BYTES, compute_due_notice_checksum
 
-PORT = 10  # Both uplinks and downlinks use this LoRaWAN FPort.
+PORT = 10  # The LoRaWAN FPort of all downlinks, and of the reports of protocols 1 and 2.
 MAX_FRAGMENT_BYTES = MIN_DOWNLINK_BYTES  # Every collar accepts this size.
 SHORT_HEADER_BYTES = 4  # A long version takes one byte more.
 TIMED_HINT_BYTES = 2
@@ -74,6 +70,7 @@ class TransferPlan(NamedTuple):
     encoded: bytes
     data_bytes: int  # Each fragment has this many bytes of the body. The last one may have fewer.
     payload_bytes: int  # This is `data_bytes` plus the size of the header.
+    content: BodyContent | None = None  # What `encoded` decodes to, if it is a fence body or a move list.
 
     def build_payload(self, key: bytes, dev_eui: str, fragment_index: int, hint: PollHint = NO_HINT) -> bytes:
         header = _encode_header(self.transfer, fragment_index, hint)
@@ -103,6 +100,13 @@ def split_body(
     return TransferPlan(compute_checksum, transfer, encoded, data_bytes, header_bytes + data_bytes)
 
 
+def _split_content(
+    content: BodyContent, encoded: bytes, is_raw: bool, max_payload_bytes: int
+) -> TransferPlan:
+    plan = split_body(content.moves[0].version, encoded, content.compute_checksum, is_raw, max_payload_bytes)
+    return plan._replace(content=content)
+
+
 @lru_cache(4096)  # A herd's collars share one plan. A million collars are about 9,000 herds.
 def plan_transfer(
     assignment: Assignment,
@@ -115,8 +119,9 @@ def plan_transfer(
 
     def plan_encoding(base: Fence | None) -> TransferPlan:
         encoded = encode_fence(assignment.fence, assignment.activate_at, is_raw=is_raw, base=base)
-        checksum = partial(compute_checksum, assignment=assignment.remove_handover())
-        return split_body(assignment.version, encoded, checksum, is_raw, max_payload_bytes)
+        return _split_content(
+            BodyContent((assignment.remove_handover(),)), encoded, is_raw, max_payload_bytes
+        )
 
     deltas = map(plan_encoding, list_delta_bases(assignment.fence, () if is_raw else held_fences))
     short_deltas = (delta for delta in deltas if delta.transfer.fragment_count == 1)
@@ -138,8 +143,8 @@ def plan_move_list(
     def plan_prefix(move_count: int, library: tuple[Fence, ...]) -> TransferPlan:
         prefix = MoveList(moves[:move_count], is_first_due)
         encoded = encode_move_list(prefix, is_raw, library, preceding_fingerprint)
-        checksum = partial(compute_move_list_checksum, moves=prefix.moves, is_first_due=is_first_due)
-        return split_body(moves[0].version, encoded, checksum, is_raw, max_payload_bytes)
+        content = BodyContent(prefix.moves, is_move_list=True, is_first_due=is_first_due)
+        return _split_content(content, encoded, is_raw, max_payload_bytes)
 
     longest = None
     for move_count in range(1, len(moves) + 1):
@@ -174,7 +179,7 @@ def write_fragment_fields(writer: BitWriter, transfer: Transfer, fragment_index:
     """Write the fields that follow the version in the header of a unicast or a group fragment."""
     _write_division(writer, transfer)
     writer.write(fragment_index, _INDEX_BITS)
-    _write_hint(writer, hint)
+    write_hint(writer, hint)
 
 
 def read_fragment_fields(reader: BitReader, version: int) -> tuple[Transfer, int, PollHint]:
@@ -182,7 +187,7 @@ def read_fragment_fields(reader: BitReader, version: int) -> tuple[Transfer, int
     fragment_index = reader.read(_INDEX_BITS)
     if fragment_index >= transfer.fragment_count:
         raise DecodeError(f"fragment index {fragment_index} is not below count {transfer.fragment_count}")
-    return transfer, fragment_index, _read_hint(reader)
+    return transfer, fragment_index, read_hint(reader)
 
 
 def encode_fragment(fragment: Fragment) -> bytes:
@@ -198,7 +203,7 @@ def _encode_header(transfer: Transfer, fragment_index: int, hint: PollHint) -> b
     if is_timed:
         writer.write(hint.next_uplink_s or 0, _NEXT_UPLINK_BITS)
         writer.write(hint.lowers_power, 1)
-        _write_hint(writer, hint)
+        write_hint(writer, hint)
     return writer.to_bytes()
 
 
@@ -209,7 +214,7 @@ def decode_fragment(payload: bytes, has_timed_hints: bool = False) -> Fragment:
     if has_timed_hints and hint == _TIMED_HINT_MARKER:
         next_uplink_s = reader.read(_NEXT_UPLINK_BITS) or None
         lowers_power = bool(reader.read(1))
-        hint = _read_hint(reader)._replace(next_uplink_s=next_uplink_s, lowers_power=lowers_power)
+        hint = read_hint(reader)._replace(next_uplink_s=next_uplink_s, lowers_power=lowers_power)
     return Fragment(transfer, fragment_index, hint, reader.read_remaining_bytes())
 
 
@@ -222,11 +227,11 @@ def _read_division(reader: BitReader, version: int) -> Transfer:
     return Transfer(version, bool(reader.read(1)), reader.read(_INDEX_BITS) + 1)
 
 
-def _write_hint(writer: BitWriter, hint: PollHint) -> None:
+def write_hint(writer: BitWriter, hint: PollHint) -> None:
     writer.write(HINT_INTERVALS_S.index(hint.interval_s), _HINT_FIELD_BITS)
     writer.write(HINT_ACKNOWLEDGEMENT_COUNTS.index(hint.acknowledgement_count), _HINT_FIELD_BITS)
 
 
-def _read_hint(reader: BitReader) -> PollHint:
+def read_hint(reader: BitReader) -> PollHint:
     interval_s = HINT_INTERVALS_S[reader.read(_HINT_FIELD_BITS)]
     return PollHint(interval_s, HINT_ACKNOWLEDGEMENT_COUNTS[reader.read(_HINT_FIELD_BITS)])

@@ -1,11 +1,11 @@
-"""The collar's uplink report, in both protocols. A section is absent (None) only for lack of space."""
+"""The uplink report of protocols 1 and 2. A section is absent (None) only for lack of space."""
 
 from enum import IntEnum
 from functools import lru_cache
 
 from msgspec import Struct
 
-from cuesta.protocol.bits import BitReader, BitWriter, DecodeError
+from cuesta.protocol.bits import SMALL_VERSION_BITS, BitReader, BitWriter, DecodeError
 from cuesta.protocol.capabilities import CAPABILITY_BITS, Capabilities
 from cuesta.protocol.encoding import read_point, write_point
 from cuesta.protocol.fence import Point
@@ -19,11 +19,10 @@ MAX_REPORT_BYTES = 51
 MAX_EARLIER_RECEIPT_COUNT = 7
 MAX_OFFSET_UNITS = 2048
 
-_BATTERY_BITS = 7
+BATTERY_BITS = 7
 _GROUP_MARKER = 3  # In place of the handover state, this value announces the group fields.
 _OFFSET_BITS = 12
 _PEEKED_BYTES = 5
-_SMALL_VERSION_BITS = 13
 
 
 class Containment(IntEnum):
@@ -136,33 +135,33 @@ def peek_short_report(payload: bytes) -> tuple[int, int] | None:
     kind, containment, has_large_version = head >> 31 & 3, head >> 29 & 3, head >> 28 & 1
     if kind != _SHORT or has_large_version:
         return None
-    return containment, head >> 26 - _SMALL_VERSION_BITS & 3
+    return containment, head >> 26 - SMALL_VERSION_BITS & 3
 
 
 def _write_protocol_1(writer: BitWriter, report: Report) -> None:
     for section in (report.active, report.progress, report.stored, report.telemetry):
         writer.write(section is not None, 1)
     if active := report.active:
-        _write_receipt(writer, active.receipt)
+        write_receipt(writer, active.receipt)
         writer.write(active.containment, 2)
     if report.progress:
-        _write_progress(writer, report.progress)
+        write_progress(writer, report.progress)
     if stored := report.stored:
         writer.write(stored.version > 0, 1)
         if stored.version:
-            _write_receipt(writer, stored)
+            write_receipt(writer, stored)
     if telemetry := report.telemetry:
         writer.write(telemetry.position is not None, 1)
         if telemetry.position:
             write_point(writer, telemetry.position)
-        writer.write(telemetry.battery_percent or 0, _BATTERY_BITS)
+        writer.write(telemetry.battery_percent or 0, BATTERY_BITS)
 
 
 def _read_protocol_1(reader: BitReader, sections: int) -> Report:
     return Report(
-        ActiveSection(_read_receipt(reader), _CONTAINMENTS[reader.read(2)]) if sections & 0b1000 else None,
-        _read_progress(reader) if sections & 0b0100 else None,
-        (_read_receipt(reader) if reader.read(1) else NO_RECEIPT) if sections & 0b0010 else None,
+        ActiveSection(read_receipt(reader), _CONTAINMENTS[reader.read(2)]) if sections & 0b1000 else None,
+        read_progress(reader) if sections & 0b0100 else None,
+        (read_receipt(reader) if reader.read(1) else NO_RECEIPT) if sections & 0b0010 else None,
         _read_telemetry(reader) if sections & 0b0001 else None,
     )
 
@@ -180,18 +179,18 @@ def _write_protocol_2(writer: BitWriter, report: Report, status: StatusSection) 
     else:
         kind = _FULL if status.capabilities else _TAGGED if active.receipt.tag and stored.tag else _SHORT
         writer.write(kind << 2 | active.containment, 4)
-        _write_small_receipt(writer, active.receipt)
-        _write_progress(writer, progress)
+        write_small_receipt(writer, active.receipt)
+        write_progress(writer, progress)
         writer.write(stored.version > 0, 1)
         if stored.version:
-            _write_small_receipt(writer, stored)
+            write_small_receipt(writer, stored)
             if kind != _SHORT:
                 writer.write(len(report.earlier_stored), 3)
                 for receipt in report.earlier_stored:
-                    _write_small_receipt(writer, receipt)
-        _write_position(writer, telemetry)
+                    write_small_receipt(writer, receipt)
+        write_position(writer, telemetry)
         if kind == _FULL:
-            writer.write(telemetry.battery_percent or 0, _BATTERY_BITS)
+            writer.write(telemetry.battery_percent or 0, BATTERY_BITS)
     if status.capabilities:
         writer.write(status.capabilities.to_int(), CAPABILITY_BITS)
 
@@ -205,13 +204,13 @@ def _read_protocol_2(reader: BitReader) -> Report:
     if kind != _ANNOUNCEMENT:
         containment = _CONTAINMENTS[reader.read(2)]
         is_tagged = kind != _SHORT
-        active = ActiveSection(_read_small_receipt(reader, is_tagged), containment)
-        progress = _read_progress(reader)
-        stored = _read_small_receipt(reader, is_tagged) if reader.read(1) else NO_RECEIPT
+        active = ActiveSection(read_small_receipt(reader, is_tagged), containment)
+        progress = read_progress(reader)
+        stored = read_small_receipt(reader, is_tagged) if reader.read(1) else NO_RECEIPT
         if stored.version and is_tagged:
-            earlier_stored = tuple(_read_small_receipt(reader, is_tagged) for _ in range(reader.read(3)))
-        position, offset = _read_position(reader)
-        telemetry = TelemetrySection(position, _read_battery(reader) if kind == _FULL else None, offset)
+            earlier_stored = tuple(read_small_receipt(reader, is_tagged) for _ in range(reader.read(3)))
+        position, offset = read_position(reader)
+        telemetry = TelemetrySection(position, read_battery(reader) if kind == _FULL else None, offset)
     status = _decode_status(
         status_fields, group_fields, reader.read(CAPABILITY_BITS) if kind >= _FULL else None
     )
@@ -237,40 +236,36 @@ def _decode_status(
     )
 
 
-def _write_receipt(writer: BitWriter, receipt: Receipt) -> None:
+def write_receipt(writer: BitWriter, receipt: Receipt) -> None:
     writer.write_version(receipt.version)
-    writer.write(int.from_bytes(receipt.tag), 8 * TAG_BYTES)
+    writer.write_bytes(receipt.tag)
 
 
-def _read_receipt(reader: BitReader) -> Receipt:
-    return Receipt(reader.read_version(), reader.read(8 * TAG_BYTES).to_bytes(TAG_BYTES))
+def read_receipt(reader: BitReader) -> Receipt:
+    return Receipt(reader.read_version(), reader.read_bytes(TAG_BYTES))
 
 
-def _write_small_receipt(writer: BitWriter, receipt: Receipt) -> None:
-    if receipt.version < 1 << _SMALL_VERSION_BITS:
-        writer.write(receipt.version, 1 + _SMALL_VERSION_BITS)
-    else:
-        writer.write(1, 1)
-        writer.write_version(receipt.version)
+def write_small_receipt(writer: BitWriter, receipt: Receipt) -> None:
+    writer.write_small_version(receipt.version)
     if receipt.version:
-        writer.write(int.from_bytes(receipt.tag), 8 * len(receipt.tag))
+        writer.write_bytes(receipt.tag)
 
 
-def _read_small_receipt(reader: BitReader, is_tagged: bool) -> Receipt:
-    version = reader.read_version() if reader.read(1) else reader.read(_SMALL_VERSION_BITS)
+def read_small_receipt(reader: BitReader, is_tagged: bool) -> Receipt:
+    version = reader.read_small_version()
     if not version:
         return NO_RECEIPT
-    return Receipt(version, reader.read(8 * TAG_BYTES).to_bytes(TAG_BYTES) if is_tagged else b"")
+    return Receipt(version, reader.read_bytes(TAG_BYTES) if is_tagged else b"")
 
 
-def _write_progress(writer: BitWriter, progress: TransferSection) -> None:
+def write_progress(writer: BitWriter, progress: TransferSection) -> None:
     writer.write(progress.state, 2)
     if progress.transfer:
         write_transfer(writer, progress.transfer)
         writer.write(progress.bitmap, progress.transfer.fragment_count)
 
 
-def _read_progress(reader: BitReader) -> TransferSection:
+def read_progress(reader: BitReader) -> TransferSection:
     state = _TRANSFER_STATES[reader.read(2)]
     if not state:
         return NO_TRANSFER
@@ -278,34 +273,38 @@ def _read_progress(reader: BitReader) -> TransferSection:
     return TransferSection(state, transfer, reader.read(transfer.fragment_count))
 
 
-def _write_position(writer: BitWriter, telemetry: TelemetrySection) -> None:
+def write_position(writer: BitWriter, telemetry: TelemetrySection) -> None:
     writer.write(telemetry.position is not None, 1)
     if telemetry.position:
         write_point(writer, telemetry.position)
         return
     writer.write(telemetry.offset is not None, 1)
-    for value in telemetry.offset or ():
+    if telemetry.offset:
+        write_offset(writer, telemetry.offset)
+
+
+def write_offset(writer: BitWriter, offset: Point) -> None:
+    for value in offset:
         writer.write(value + MAX_OFFSET_UNITS, _OFFSET_BITS)
 
 
-def _read_position(reader: BitReader) -> tuple[Point | None, Point | None]:
+def read_offset(reader: BitReader) -> Point:
+    return reader.read(_OFFSET_BITS) - MAX_OFFSET_UNITS, reader.read(_OFFSET_BITS) - MAX_OFFSET_UNITS
+
+
+def read_position(reader: BitReader) -> tuple[Point | None, Point | None]:
     """Return an absolute position or an offset, or neither."""
     if reader.read(1):
         return read_point(reader), None
-    if reader.read(1):
-        return None, (
-            reader.read(_OFFSET_BITS) - MAX_OFFSET_UNITS,
-            reader.read(_OFFSET_BITS) - MAX_OFFSET_UNITS,
-        )
-    return None, None
+    return None, read_offset(reader) if reader.read(1) else None
 
 
 def _read_telemetry(reader: BitReader) -> TelemetrySection:
-    return TelemetrySection(read_point(reader) if reader.read(1) else None, _read_battery(reader))
+    return TelemetrySection(read_point(reader) if reader.read(1) else None, read_battery(reader))
 
 
-def _read_battery(reader: BitReader) -> int:
-    battery_percent = reader.read(_BATTERY_BITS)
+def read_battery(reader: BitReader) -> int:
+    battery_percent = reader.read(BATTERY_BITS)
     if battery_percent > 100:
         raise DecodeError(f"battery_percent {battery_percent} is above 100")
     return battery_percent

@@ -28,6 +28,10 @@ _GROUP_SETUP_DOMAIN = 6
 _GROUP_KEY_MASK_DOMAIN = 7
 _NETWORK_SESSION_DOMAIN = 8
 _APPLICATION_SESSION_DOMAIN = 9
+_MEMBERSHIP_ID_DOMAIN = _COMMAND_DOMAIN = 10  # The first is under a group's key, the second under a collar's.
+_SECRET_MASK_DOMAIN = 11
+_REPORT_DOMAIN = 12
+_RECEIPT_MASK_DOMAIN = 13
 _PREFIX = struct.Struct(">B8sII")
 # A ring starts with a corner count of at least 3, so the bytes 0 to 2 can mark what follows the last ring.
 _HANDOVER_SUFFIX = struct.Struct(">xI")
@@ -80,13 +84,54 @@ def derive_multicast_keys(group_key: bytes) -> tuple[bytes, bytes]:
     return network_key, _compute_full_cmac(group_key, bytes([_APPLICATION_SESSION_DOMAIN]))
 
 
-def _compute_tag(domain: int, key: bytes, dev_eui: str, assignment: Assignment) -> bytes:
+def derive_session_keys(group_key: bytes, session_period: int) -> tuple[bytes, bytes]:
+    """Return the McNwkSKey and the McAppSKey. Neither reveals `group_key` to the network server."""
+    period = session_period.to_bytes(4)
+    network_key = _compute_full_cmac(group_key, bytes([_NETWORK_SESSION_DOMAIN]) + period)
+    return network_key, _compute_full_cmac(group_key, bytes([_APPLICATION_SESSION_DOMAIN]) + period)
+
+
+def derive_membership_id(group_key: bytes) -> bytes:
+    return _compute_full_cmac(group_key, bytes([_MEMBERSHIP_ID_DOMAIN]))
+
+
+def compute_command_tag(key: bytes, dev_eui: str, counter: int, kind_and_content: bytes) -> bytes:
+    return _compute_cmac(_COMMAND_DOMAIN, key, dev_eui, 0, counter, kind_and_content)
+
+
+def apply_secret_mask(key: bytes, dev_eui: str, counter: int, command_tag: bytes, secret: bytes) -> bytes:
+    """Encrypt or decrypt `secret`. The tag covers it, so no two secrets get the same mask."""
+    prefix = _PREFIX.pack(_SECRET_MASK_DOMAIN, bytes.fromhex(dev_eui), 0, counter)
+    return _xor_bytes(secret, _compute_full_cmac(key, prefix + command_tag))
+
+
+def compute_report_tag(key: bytes, dev_eui: str, report_counter: int, data: bytes) -> bytes:
+    return _compute_cmac(_REPORT_DOMAIN, key, dev_eui, 0, report_counter, data)
+
+
+def apply_receipt_mask(kind: ReceiptKind, key: bytes, dev_eui: str, version: int, tag: bytes) -> bytes:
+    """Convert a receipt's `tag` to or from its form in a report of protocol 3."""
+    mask = _compute_cmac(_RECEIPT_MASK_DOMAIN, key, dev_eui, version, kind is ReceiptKind.STORED, b"")
+    return _xor_bytes(tag, mask)
+
+
+def encode_move_data(assignment: Assignment) -> bytes:
+    """Return the fence and the handover of a move, as tags and signatures cover them."""
     data = assignment.fence.to_bytes()
     if assignment.previous_fingerprint is not None:
         data += _HANDOVER_SUFFIX.pack(assignment.previous_fingerprint)
     elif references := list(map(get_reference, assignment.predecessor_set)):
         marker = _CORRECTION_MARKER if assignment.is_correction else _SET_MARKER
         data += struct.pack(f">B{len(references)}H", marker, *references)
+    return data
+
+
+def _xor_bytes(left: bytes, right: bytes) -> bytes:
+    return (int.from_bytes(left) ^ int.from_bytes(right)).to_bytes(len(left))
+
+
+def _compute_tag(domain: int, key: bytes, dev_eui: str, assignment: Assignment) -> bytes:
+    data = encode_move_data(assignment)
     return _compute_cmac(domain, key, dev_eui, assignment.version, assignment.activate_at or 0, data)
 
 
