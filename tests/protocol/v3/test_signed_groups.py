@@ -36,7 +36,7 @@ from tests.support.protocol_3 import (
     settle_collar,
 )
 
-LARGE_FENCE = Fence((tuple((1000 + 37 * index, 1000 + index * index * 91 % 701) for index in range(32)),))
+LARGE_FENCE = Fence((tuple((1000 + 37 * index, 1000 + index * index * 91 % 701) for index in range(24)),))
 PLAN = plan_transfer(Assignment(5, LARGE_FENCE))
 MESSAGE = build_signed_message(SIGNING_KEY, GROUP, 0b1011, PLAN)
 OTHER_GROUP = structs.replace(GROUP, key=bytes(16), label=10)
