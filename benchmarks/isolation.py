@@ -63,7 +63,7 @@ async def measure_load(name, generator, loads, cluster, transport):
             [cluster.url], [cluster.webhook_url], cluster.secrets.admin_token, cluster.secrets.webhook_token
         )
     )
-    await generator.send_first_reports(is_whole_fleet=True)
+    await generator.start_warm_up(is_whole_fleet=True)
     await asyncio.sleep(2)
     started_at = time.monotonic()
     result, statuses, edits, peak_mib = await asyncio.gather(
@@ -75,7 +75,8 @@ async def measure_load(name, generator, loads, cluster, transport):
     enqueues = summarize_samples([result.samples["enqueue"]], range(DURATION_S))
     print(
         f"{name}: enqueue p99 {enqueues.p99_ms} ms of {enqueues.success_count},",
-        f"{result.failure_statuses.total()} refused, edit p99 {edits.p99_ms:.0f} ms, +{peak_mib:.0f} MiB,",
+        f"{sum(result.failure_statuses.values())} refused,",
+        f"edit p99 {edits.p99_ms:.0f} ms, +{peak_mib:.0f} MiB,",
         f"load {statuses}",
     )
 

@@ -33,7 +33,7 @@ class DisturbedGenerator(Generator):
         while fleet.time_s < end_s:
             device = fleet.pop_transmitter()
             now = self._publish_time(device)
-            payload, _, _ = device.build_report(now, self._stream)
+            payload, _, _ = device.build_report(now, self._random_generator)
             path, [body] = self._server.receive_uplink(device, payload, now)
             self._backlog.append((path, body))
             device.open_window = None

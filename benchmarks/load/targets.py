@@ -23,7 +23,8 @@ from benchmarks.load.generator import DisturbedGenerator
 from benchmarks.load.timeline import Timeline
 from cuesta.bench import run
 from cuesta.bench.plan import LoadPlan, Traffic
-from cuesta.bench.run import BenchOptions, LocalSetup, run_bench
+from cuesta.bench.run import BenchOptions, run_bench
+from cuesta.bench.setups import LocalSetup
 from cuesta.integrations.dialect import Dialect
 from cuesta.simulator.run import shared_clock
 
@@ -90,14 +91,13 @@ def run_case(case, dialect, seed=1, prints_timeline=False):
     options = BenchOptions(
         collar_count=case.collar_count,
         seed=seed,
-        generator_count=len(cpus) - case.core_count,
         load=LoadPlan(case.rates, case.phase_duration_s),
         traffic=Traffic(dialect=dialect),
         setup=LocalSetup(
             node_count=case.node_count,
             database_node_count=3,
             core_count=case.core_count,
-            kill_node_at_s=None,
+            generator_count=len(cpus) - case.core_count,
             is_encrypted=True,
             disturb_cluster=partial(disturbances.run_schedule, schedule),
         ),

@@ -1,7 +1,5 @@
-import asyncio
 import json
-import os
-import sys
+import math
 from random import Random
 from types import SimpleNamespace
 
@@ -9,30 +7,19 @@ import pytest
 
 from cuesta.bench.farmers import find_violation
 from cuesta.bench.fleet import Fleet
-from cuesta.bench.plan import Traffic, plan_ranches
+from cuesta.bench.node_settings import build_node_environment
+from cuesta.bench.plan import Traffic, plan_ranches, split_ranches
 from cuesta.bench.samples import Samples, summarize_samples
 from cuesta.cli.common.errors import CommandError
-from cuesta.cli.simulation.bench import bench
+from cuesta.cli.simulation.bench import MAX_COLLAR_COUNT, bench
 from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.cluster.network.ports import PortAllocator
+from cuesta.cluster.spec import MAX_GENERATOR_COUNT
+from cuesta.integrations.dialect import validate_base_url
+from cuesta.integrations.ranch_urls import RanchUrls
 from cuesta.protocol.fence import Assignment
+from tests.support.bench import run_bench
 from tests.support.fences import build_payloads, create_paddock
-
-
-async def run_bench(*options, load=("--rate=250", "--duration=4"), **environment):
-    """Run about 20 minutes of a small fleet's time, and return the exit status and the output."""
-    arguments = ["bench", "--collars=200", *load, "--json", *options]
-    process = await asyncio.create_subprocess_exec(
-        sys.executable,
-        "-m",
-        "cuesta",
-        *arguments,
-        env={**os.environ, **environment},
-        stdout=asyncio.subprocess.PIPE,
-        stderr=asyncio.subprocess.PIPE,
-    )
-    stdout, stderr = await process.communicate()
-    return process.returncode, stderr.decode() if process.returncode else json.loads(stdout)
 
 
 @pytest.mark.parametrize(
@@ -46,6 +33,23 @@ async def test_a_local_cluster_confirms_every_collar_while_a_node_is_killed(opti
     assert [name for name in report["phases"][0]["services"] if "backend" in name] == ["backend-1"]
     assert len(report["timeline"]) == 4
     assert report["phases"][0]["operations"]["release"]["success_count"] > 0
+    [machine] = report["phases"][0]["machines"].values()
+    assert machine["role_cores"].keys() == {"generator", "ingress", "node", "api", "store", "load_balancer"}
+
+
+async def test_edit_rates_releases_and_consoles_apply_to_their_phases():
+    options = "--nodes=1", "--database-nodes=1", "--consoles=2", "--release-rate=2", "--edit-rate=0"
+    load = "--rate=250", "--rate=250", "--duration=4", "--max-downlinks-per-minute=0"
+    status, report = await run_bench(*options, "--edit-rate=5", load=load)
+    assert status == 0, report
+    counts = [
+        {name: row["success_count"] + row["failure_count"] for name, row in phase["operations"].items()}
+        for phase in report["phases"]
+    ]
+    assert (counts[0]["edit"], counts[0]["read"]) == (0, 0)
+    assert counts[1]["edit"] > 5
+    assert counts[0]["release"] >= 2
+    assert counts[0]["console"] > 0
 
 
 async def test_collars_join_groups_in_the_warmup_and_decode_their_group_frames():
@@ -96,6 +100,17 @@ def test_verification_finds_each_wrong_state(saved_seed, desired, confirmed, sta
     assert find_violation(device, reported) == expected
 
 
+def test_the_settings_of_the_nodes_route_every_ranch_of_the_largest_fleet_to_its_generator():
+    urls = [f"http://127.0.0.1:{9000 + index}" for index in range(MAX_GENERATOR_COUNT)]
+    setting = build_node_environment(Traffic(), "key", urls, [])["CUESTA_NETWORK_SERVER_URLS"]
+    assert len(setting) < 128 * 1024
+    ranch_urls = RanchUrls(None, json.loads(setting), validate_base_url)
+    shares = split_ranches(plan_ranches(MAX_COLLAR_COUNT, seed=1), len(urls))
+    assert [{ranch_urls.get_url(ranch.ranch_id) for ranch in share} for share in shares] == [
+        {url} for url in urls
+    ]
+
+
 def test_a_large_ranch_can_have_all_collars():
     assert [ranch.collar_count for ranch in plan_ranches(500, seed=1, large_ranch_size=500)] == [500]
 
@@ -119,6 +134,9 @@ def test_a_failure_counts_as_an_infinite_latency():
         ({"kill_node_at": 30}, "after the end of the run"),
         ({"group_fraction": 1, "rate": [100]}, "runs in real time"),
         ({"database_nodes": 2}, "must be 1 or 3"),
+        ({"rate": [1, 2, 3], "edit_rate": [1, 2]}, "one for each of the 3 phases"),
+        ({"edit_rate": [math.nan]}, "--edit-rate takes one number"),
+        ({"worker": ["127.0.0.1"], "cores": 1}, "only to a local cluster"),
         ({"url": ["not a URL"]}, "both --url and --queue-url"),
     ],
 )

@@ -3,6 +3,7 @@
 It decodes only the fields that it needs. That is cheaper than the typed client, and works with every release.
 """
 
+import itertools
 import math
 import uuid
 from contextlib import suppress
@@ -13,6 +14,7 @@ import msgspec
 from msgspec import Struct
 
 from cuesta.bench.fleet import PROJECTION, Device, Fleet, Herd, SyntheticRanch
+from cuesta.bench.plan import RANCH_ACTIVITY_SIGMA
 from cuesta.client.transport import ApiError, Request, Transport
 from cuesta.protocol.fence import Fence, convert_to_degrees, snap_point
 from cuesta.schema.base import MAX_PAGE_SIZE
@@ -41,6 +43,10 @@ class _Registration(Struct):
     created_count: int
 
 
+class _CreatedToken(Struct):
+    token: str
+
+
 class _Polygon(Struct):
     coordinates: list[list[tuple[float, float]]]
 
@@ -52,29 +58,38 @@ class _SavedEdit(Struct):
 
 
 class Farmers:
-    def __init__(self, transport: Transport, fleet: Fleet, stream: Random) -> None:
+    def __init__(self, transport: Transport, fleet: Fleet, random_generator: Random) -> None:
         self._transport = transport
         self._fleet = fleet
-        self._stream = stream
+        self._random_generator = random_generator
         self._unanswered_edits: dict[str, tuple[Herd, object]] = {}  # The key is the idempotency key.
+        activities = {
+            ranch: random_generator.lognormvariate(0, RANCH_ACTIVITY_SIGMA) for ranch in fleet.ranches
+        }
+        self._cumulative_activities = list(
+            itertools.accumulate(activities[herd.ranch] for herd in fleet.herds)
+        )
 
     async def register_fleet(self) -> None:
         for ranch in self._fleet.ranches:
             await self._register_ranch(ranch)
 
+    async def create_token(self, ranch: SyntheticRanch) -> str:
+        return (await self._call_api("POST", ranch, "/tokens", _CreatedToken, {"name": "Farmer"})).token
+
     async def save_pending_edits(self, pending_fraction: float) -> None:
         """Save the edits that are pending at the peak."""
         herds = self._fleet.herds
-        for herd in self._stream.sample(herds, math.ceil(pending_fraction * len(herds))):
+        for herd in self._random_generator.sample(herds, math.ceil(pending_fraction * len(herds))):
             await self._save_edit(herd)
 
     async def edit_random_herd(self) -> None:
-        await self._save_edit(self._stream.choice(self._fleet.herds))
+        await self._save_edit(self._draw_herd())
 
     async def read_random_status(self) -> None:
         """Read an edit's progress, or one collar if the drawn herd has no edit."""
-        herd = self._stream.choice(self._fleet.herds)
-        dev_eui = self._stream.choice(herd.ranch.devices).collar.dev_eui
+        herd = self._draw_herd()
+        dev_eui = self._random_generator.choice(herd.ranch.devices).collar.dev_eui
         path = f"/edits/{herd.latest_edit_id}" if herd.latest_edit_id else f"/collars/{dev_eui}"
         await self._call_api("GET", herd.ranch, path, Struct)
 
@@ -90,6 +105,9 @@ class Farmers:
                 if violation := find_violation(device, statuses.get(device.collar.dev_eui)):
                     violations.append(f"collar {device.collar.dev_eui} {violation}")
         return violations
+
+    def _draw_herd(self) -> Herd:
+        return self._random_generator.choices(self._fleet.herds, cum_weights=self._cumulative_activities)[0]
 
     async def _call_api(
         self,
@@ -122,8 +140,8 @@ class Farmers:
             "PUT", ranch, "", Struct, {"name": ranch.ranch_id, "queue_limit": len(ranch.devices)}
         )
         collars = [
-            {"dev_eui": each.collar.dev_eui, "herd_id": each.herd.herd_id, "key": each.key.hex()}
-            for each in ranch.devices
+            {"dev_eui": device.collar.dev_eui, "herd_id": device.herd.herd_id, "key": device.key.hex()}
+            for device in ranch.devices
         ]
         for start in range(0, len(collars), _REGISTRATION_BATCH_SIZE):
             batch = collars[start : start + _REGISTRATION_BATCH_SIZE]
@@ -134,7 +152,7 @@ class Farmers:
                 )
 
     async def _save_edit(self, herd: Herd) -> None:
-        ring = draw_new_ring(EditWave(), herd.center, PROJECTION, self._stream)
+        ring = draw_new_ring(EditWave(), herd.center, PROJECTION, self._random_generator)
         geometry = {"type": "Polygon", "coordinates": [list(map(convert_to_degrees, (*ring, ring[0])))]}
         key = str(uuid.uuid4())
         self._unanswered_edits[key] = herd, {"herd_id": herd.herd_id, "geometry": geometry}
@@ -145,7 +163,7 @@ class Farmers:
         edit = await self._call_api("POST", herd.ranch, "/edits", _SavedEdit, body, key)
         del self._unanswered_edits[key]
         rings = edit.geometry.coordinates
-        herd.fences[edit.version] = Fence(tuple(tuple(snap_point(*c) for c in each[:-1]) for each in rings))
+        herd.fences[edit.version] = Fence(tuple(tuple(snap_point(*c) for c in ring[:-1]) for ring in rings))
         herd.latest_edit_id = edit.id
 
 

@@ -70,10 +70,10 @@ class Device:
     # These are the windows of the latest uplink, until it brings a fragment.
     group_windows: tuple[GroupWindow, ...] = ()
 
-    def build_report(self, now: float, stream: Random) -> tuple[bytes, int, bool]:
+    def build_report(self, now: float, random_generator: Random) -> tuple[bytes, int, bool]:
         """Return the next payload, the version of its new receipt or else 0, and whether it has an escape."""
-        x, y = (center + HERD_RADIUS_M * (stream.random() - 0.5) for center in self.herd.center)
-        is_outside = stream.random() < plan.ESCAPES_PER_REPORT
+        x, y = (center + HERD_RADIUS_M * (random_generator.random() - 0.5) for center in self.herd.center)
+        is_outside = random_generator.random() < plan.ESCAPES_PER_REPORT
         position = PROJECTION.to_point((x + is_outside * RANCH_RADIUS_M, y))
         self.collar.advance_time(now)
         payload = self.collar.build_report(position, 100 - self.frame_counter % 50)
@@ -86,14 +86,14 @@ class Device:
 
 
 class Fleet:
-    def __init__(self, ranch_plans: list[RanchPlan], traffic: Traffic, stream: Random) -> None:
+    def __init__(self, ranch_plans: list[RanchPlan], traffic: Traffic, random_generator: Random) -> None:
         self.time_s = 0.0
         self.epoch = 0.0  # This is the Unix time of `time_s` 0.
         self.ranches: list[SyntheticRanch] = []
         self.herds: list[Herd] = []
         self.devices: dict[str, Device] = {}
         self._traffic = traffic
-        self._stream = stream
+        self._random_generator = random_generator
         # This is a heap of times and DevEUIs, with outdated entries.
         self._reports: list[tuple[float, str]] = []
         self._shared_gateways: dict[int, Gateway] = {}  # The key is the cell index.
@@ -102,7 +102,7 @@ class Fleet:
 
     def start_reports(self) -> None:
         for device in self.devices.values():
-            self._push_report(device, self._stream.random() * self._get_interval_s(device))
+            self._push_report(device, self._random_generator.random() * self._get_interval_s(device))
 
     def find_next_report_s(self) -> float:
         """Discard outdated entries, and return the time of the next uplink."""
@@ -130,7 +130,7 @@ class Fleet:
             time_s = device.next_burst.uplink_at_ms / 1000 - self.epoch
         else:
             jitter = 0.0 if device.collar.is_next_report_timed else INTERVAL_JITTER
-            factor = self._stream.uniform(1 - jitter, 1 + jitter)
+            factor = self._random_generator.uniform(1 - jitter, 1 + jitter)
             time_s = device.reported_at_s + factor * self._get_interval_s(device)
         if time_s != device.next_report_s:
             self._push_report(device, time_s)
@@ -163,10 +163,10 @@ class Fleet:
             herds[0].gateways[-1] = shared_gateway
         for index in range(ranch_plan.collar_count):
             dev_eui = f"{ranch_plan.first_dev_eui + index:016X}"
-            key = self._stream.randbytes(KEY_BYTES)
-            is_protocol_1 = self._stream.random() < traffic.protocol_1_fraction
+            key = self._random_generator.randbytes(KEY_BYTES)
+            is_protocol_1 = self._random_generator.random() < traffic.protocol_1_fraction
             capabilities = None if is_protocol_1 else REFERENCE_CAPABILITIES
-            if capabilities and draw_event(self._stream, traffic.group_fraction):
+            if capabilities and draw_event(self._random_generator, traffic.group_fraction):
                 capabilities = GROUP_CAPABILITIES
             self.devices[dev_eui] = Device(Collar(dev_eui, key, capabilities), key, herds[index % herd_count])
             ranch.devices.append(self.devices[dev_eui])
@@ -174,9 +174,11 @@ class Fleet:
         self.herds += herds
 
     def _create_herd(self, ranch: SyntheticRanch, index: int) -> Herd:
-        x, y = (self._stream.uniform(-RANCH_RADIUS_M, RANCH_RADIUS_M) for _ in range(2))
+        x, y = (self._random_generator.uniform(-RANCH_RADIUS_M, RANCH_RADIUS_M) for _ in range(2))
         # In a ranch with fewer gateways, one reports several receptions, as it would with several antennas.
         gateways = [
             ranch.gateways[(index + rank) % len(ranch.gateways)] for rank in range(plan.RECEPTION_COUNT)
         ]
-        return Herd(f"herd-{index}", ranch, (x, y), gateways, self._stream.choice(SPREADING_FACTORS))
+        return Herd(
+            f"herd-{index}", ranch, (x, y), gateways, self._random_generator.choice(SPREADING_FACTORS)
+        )

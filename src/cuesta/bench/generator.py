@@ -4,9 +4,9 @@ import asyncio
 import contextlib
 import gc
 import math
+import os
 import resource
 import time
-from collections import Counter
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
@@ -16,12 +16,13 @@ from random import Random
 from msgspec import structs
 
 from cuesta.bench import plan
+from cuesta.bench.consoles import Consoles
 from cuesta.bench.farmers import Farmers
 from cuesta.bench.fleet import Device, Fleet
 from cuesta.bench.http_pool import HttpPool
 from cuesta.bench.network_server import NetworkServer
 from cuesta.bench.plan import LoadPlan, RanchPlan, Target, Traffic
-from cuesta.bench.samples import OPERATIONS, Operation, Samples
+from cuesta.bench.samples import OPERATIONS, GeneratorResult, Operation, Samples
 from cuesta.client.transport import ClientError, RetryPolicy, Transport
 from cuesta.simulator.run.errors import SimulationError
 from cuesta.simulator.run.gateway_broker import serve_gateway_broker
@@ -39,18 +40,6 @@ FINAL_REPORT_ATTEMPTS = 30
 # ephemeral ports are in use.
 MAX_CONNECTION_COUNT = 14_000
 API_RETRY_POLICY = RetryPolicy(wait_for_queue=True)
-
-
-@dataclass
-class GeneratorResult:
-    samples: dict[Operation, Samples]
-    failure_statuses: Counter[int]  # This counts failed webhooks by status, where 0 means no response.
-    confirmation_count: int = 0
-    queue_request_count: int = 0
-    group_member_count: int = 0
-    group_fragment_count: int = 0
-    max_cpu_cores: float = 0.0  # This is the highest CPU use of any phase.
-    max_lag_s: float = 0.0  # This is the longest time by which an uplink was generated too late.
 
 
 @dataclass(slots=True)
@@ -71,63 +60,79 @@ class Generator:
         node_clock: SharedClock | None,
     ) -> None:
         """`node_clock` is None for a cluster on its system clock."""
-        gc.disable()  # A collection of the fleet's objects would be measured as the backend's latency.
+        gc.disable()  # Until the load starts, nearly all new objects stay.
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         self._node_clock = node_clock
         self._traffic = traffic
-        self._stream = Random(ranch_plans[0].ranch_id)
-        self._fleet = Fleet(ranch_plans, traffic, self._stream)
-        self._server = NetworkServer(traffic, self._stream)
+        self._ranch_plans = ranch_plans
+        self._random_generator = Random(ranch_plans[0].ranch_id)
+        self._fleet = Fleet(ranch_plans, traffic, self._random_generator)
+        self._server = NetworkServer(traffic, self._random_generator)
+        self._consoles = Consoles(self._random_generator)
         self._share = len(self._fleet.devices) / total_collar_count
         self._cleanup = contextlib.AsyncExitStack()
         self._next_api_call_s = 0.0  # This time is on the fleet's clock.
         self._queue_delay_s = 0.0
 
-    async def start_queue_api(self, key: str, address: tuple[str, int]) -> str:
-        try:
-            server = serve_queue_api(
-                self._traffic.dialect, key, self._update_queue, address, self._request_multicast
-            )
-            return await self._cleanup.enter_async_context(server)
-        except OSError as error:
-            raise SimulationError(f"cannot serve the queue API: {error.strerror}") from None
+    async def get_pid(self) -> int:
+        return os.getpid()
 
-    async def start_gateway_broker(self, password: str) -> str:
-        return await self._cleanup.enter_async_context(
-            serve_gateway_broker(password, self._request_multicast)
+    async def start_queue_api(self, key: str, address: tuple[str, int]) -> str:
+        dialect = self._traffic.dialect
+        return await self._start_server(
+            serve_queue_api(dialect, key, self._update_queue, address, self._request_multicast), address
         )
+
+    async def start_gateway_broker(self, password: str, address: tuple[str, int]) -> str:
+        host, port = address
+        return await self._start_server(
+            serve_gateway_broker(password, self._request_multicast, port, host), address
+        )
+
+    async def _start_server(
+        self, server: contextlib.AbstractAsyncContextManager[str], address: tuple[str, int]
+    ) -> str:
+        try:
+            return await self._cleanup.enter_async_context(server)
+        except (OSError, RuntimeError) as error:  # gRPC raises the latter.
+            raise SimulationError(f"cannot listen on {address[0]}:{address[1]}: {error}") from None
 
     async def register_fleet(self, target: Target) -> None:
         self._pool = HttpPool(
             target.webhook_urls, target.webhook_token, math.ceil(self._share * MAX_CONNECTION_COUNT)
         )
-        transport = Transport(target.urls, target.admin_token, API_RETRY_POLICY, None)
-        self._farmers = Farmers(transport, self._fleet, self._stream)
+        # A transport keeps to its first URL while that answers.
+        self._api_urls = Random(self._ranch_plans[0].ranch_id).sample(target.urls, len(target.urls))
+        transport = Transport(self._api_urls, target.admin_token, API_RETRY_POLICY, None)
+        self._farmers = Farmers(transport, self._fleet, self._random_generator)
         await self._farmers.register_fleet()
         self._expiry_task = asyncio.create_task(self._expire_requests())
-        await self._warm_up_fleet()
 
-    async def _warm_up_fleet(self) -> None:
-        """Bring the fleet to the state of the dawn peak."""
+    async def start_warm_up(self, is_whole_fleet: bool) -> None:
+        """Let one collar of each herd report, or all of them. A backend in service has heard them before."""
         await self._farmers.save_pending_edits(self._traffic.pending_fraction)
         self._fleet.start_reports()
-
-    async def send_first_reports(self, is_whole_fleet: bool) -> None:
-        """Let one collar of each herd report, or all of them. A backend in service has heard them before."""
         devices = list(self._fleet.devices.values())
         if not is_whole_fleet:
             devices = list({device.herd: device for device in devices}.values())
         await self._send_unmeasured_reports(devices)
 
-    async def repeat_pending_reports(self) -> None:
+    async def finish_warm_up(self, is_whole_fleet: bool) -> None:
         """Let the collars that await a fence report again, because a new owner may not have heard them."""
-        await self._send_unmeasured_reports(
-            [d for d in self._fleet.devices.values() if d.herd.latest_edit_id]
-        )
+        await self._open_consoles()
+        if is_whole_fleet:
+            devices = self._fleet.devices.values()
+            await self._send_unmeasured_reports([device for device in devices if device.herd.latest_edit_id])
+
+    async def _open_consoles(self) -> None:
+        for ranch, ranch_plan in zip(self._fleet.ranches, self._ranch_plans, strict=True):
+            if count := ranch_plan.console_count:
+                token = await self._farmers.create_token(ranch)
+                await self._consoles.open_consoles(self._api_urls, token, ranch.ranch_id, count)
 
     async def _send_unmeasured_reports(self, devices: list[Device]) -> None:
         self._start_measurement(time.monotonic())
-        self._stream.shuffle(devices)
+        self._random_generator.shuffle(devices)
         for _ in range(FIRST_REPORT_ATTEMPTS):
             uplinks = []
             for device in devices:
@@ -143,9 +148,7 @@ class Generator:
         self._queue_delay_s = delay_s
 
     def _start_measurement(self, started_at: float) -> None:
-        self._result = GeneratorResult(
-            {operation: Samples(started_at) for operation in OPERATIONS}, Counter()
-        )
+        self._result = GeneratorResult({operation: Samples(started_at) for operation in OPERATIONS}, {})
         self._align_clock(started_at)
 
     def _align_clock(self, started_at: float) -> None:
@@ -154,16 +157,27 @@ class Generator:
     async def generate_load(self, load: LoadPlan, started_at: float) -> GeneratorResult:
         """Run the phases of `load`. All processes of a machine share the monotonic clock of `started_at`."""
         self._start_measurement(started_at)
-        async with asyncio.TaskGroup() as self._api_calls:
-            for index, rate in enumerate(load.rates):
-                initial_cpu_time_s = time.process_time()
-                phase_start = started_at + index * load.phase_duration_s
-                if rate:
-                    await self._run_phase(rate, phase_start, phase_start + load.phase_duration_s)
-                cpu_cores = (time.process_time() - initial_cpu_time_s) / load.phase_duration_s
-                self._result.max_cpu_cores = max(self._result.max_cpu_cores, cpu_cores)
-        await self._wait_for_responses()
+        # Collections then skip the fleet, which would take so long that it counted as the backend's latency.
+        gc.freeze()
+        gc.enable()
+        if load.edit_rates:
+            self._next_api_call_s = math.inf
+        async with self._consoles.measure_consoles(self._result.samples["console"]):
+            async with asyncio.TaskGroup() as self._api_calls:
+                for index in range(len(load.rates)):
+                    await self._measure_phase(load, index, started_at + index * load.phase_duration_s)
+            await self._wait_for_responses()
         return self._result
+
+    async def _measure_phase(self, load: LoadPlan, index: int, start_time: float) -> None:
+        end_time = start_time + load.phase_duration_s
+        if edit_rate := load.edit_rates and load.edit_rates[index]:
+            self._api_calls.create_task(self._send_api_calls(edit_rate * self._share, start_time, end_time))
+        initial_cpu_time_s = time.process_time()
+        if rate := load.rates[index]:
+            await self._run_phase(rate, start_time, end_time)
+        cpu_cores = (time.process_time() - initial_cpu_time_s) / load.phase_duration_s
+        self._result.max_cpu_cores = max(self._result.max_cpu_cores, cpu_cores)
 
     async def verify_fleet(self) -> list[str]:
         """Repeat each acknowledgement that got no 2xx, as the collar would, and then check every collar."""
@@ -192,14 +206,15 @@ class Generator:
                     break
                 self._send_report(self._fleet.pop_transmitter(), scheduled_at)
                 if self._fleet.time_s >= self._next_api_call_s:
-                    self._start_api_call(scheduled_at)
-                scheduled_at += self._stream.expovariate(uplink_rate)
+                    self._start_due_api_call(scheduled_at)
+                scheduled_at += self._random_generator.expovariate(uplink_rate)
 
     def _publish_time(self, device: Device) -> float:
-        """Return the time of an event of `device`, after setting its ranch's clock on the nodes to it."""
+        """Return the time of an event of `device` on the clock of the nodes. A shared clock is set to it."""
+        if self._node_clock is None:
+            return time.time()
         now = self._fleet.epoch + self._fleet.time_s
-        if self._node_clock:
-            self._node_clock.set_time(device.herd.ranch.ranch_id, now, is_running=False)
+        self._node_clock.set_time(device.herd.ranch.ranch_id, now, is_running=False)
         return now
 
     def _send_report(self, device: Device, scheduled_at: float) -> None:
@@ -210,7 +225,7 @@ class Generator:
 
     def _send_uplink(self, device: Device, scheduled_at: float) -> _Uplink:
         device.uplink_scheduled_at, now = scheduled_at, self._publish_time(device)
-        payload, version, is_escaped = device.build_report(now, self._stream)
+        payload, version, is_escaped = device.build_report(now, self._random_generator)
         uplink = _Uplink(device, version, is_escaped)
         on_end = partial(self._record_copy, uplink)
         target, bodies = self._server.receive_uplink(device, payload, now)
@@ -245,7 +260,7 @@ class Generator:
             self._result.samples["webhook"].record_success(scheduled_at, time.monotonic())
         else:
             self._result.samples["webhook"].record_failure(scheduled_at)
-            self._result.failure_statuses[status] += 1
+            self._result.failure_statuses[status] = self._result.failure_statuses.get(status, 0) + 1
 
     def _record_copy(self, uplink: _Uplink, status: int, scheduled_at: float) -> None:
         self._record_webhook(status, scheduled_at)
@@ -262,14 +277,32 @@ class Generator:
             for operation in operations:
                 self._result.samples[operation].record_success(scheduled_at, time.monotonic())
             if uplink.version > uplink.device.acknowledged_version:
-                uplink.device.acknowledged_version = uplink.version
-                self._result.confirmation_count += 1
+                self._record_receipt(uplink.device, uplink.version, scheduled_at)
+
+    def _record_receipt(self, device: Device, version: int, scheduled_at: float) -> None:
+        device.acknowledged_version = version
+        self._result.confirmation_count += 1
+        self._consoles.expect_receipt(
+            device.herd.ranch.ranch_id, device.collar.dev_eui, version, scheduled_at
+        )
+
+    async def _send_api_calls(self, edit_rate: float, scheduled_at: float, end_time: float) -> None:
+        while (scheduled_at := scheduled_at + self._draw_call_interval_s(edit_rate)) < end_time:
+            await asyncio.sleep(scheduled_at - time.monotonic())
+            self._start_api_call(scheduled_at)
+
+    def _start_due_api_call(self, scheduled_at: float) -> None:
+        """Start the call that is due on the fleet's clock, and schedule the next."""
+        self._next_api_call_s += self._draw_call_interval_s(
+            plan.EDITS_PER_HERD_SECOND * len(self._fleet.herds)
+        )
+        self._start_api_call(scheduled_at)
+
+    def _draw_call_interval_s(self, edit_rate: float) -> float:
+        return self._random_generator.expovariate((1 + plan.READS_PER_EDIT) * edit_rate)
 
     def _start_api_call(self, scheduled_at: float) -> None:
-        calls_per_edit = 1 + plan.READS_PER_EDIT
-        call_rate = calls_per_edit * plan.EDITS_PER_HERD_SECOND * len(self._fleet.herds)
-        self._next_api_call_s += self._stream.expovariate(call_rate)
-        if self._stream.randrange(calls_per_edit):
+        if self._random_generator.randrange(1 + plan.READS_PER_EDIT):
             call = self._time_call("read", self._farmers.read_random_status, scheduled_at)
         else:
             call = self._time_call("edit", self._farmers.edit_random_herd, scheduled_at)

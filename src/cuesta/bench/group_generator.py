@@ -1,25 +1,26 @@
 """A load generator whose collars have groups.
 
 Bursts and windows have fixed times, so the load runs in real time and the fleet's size sets its rate. A
-warm-up first lets the backend form the groups. It runs as fast as the cluster answers.
+warm-up first lets the backend form the groups. If the nodes share the fleet's clock, it runs as fast as they
+answer, and otherwise in real time too.
 """
 
 import asyncio
 import time
+from math import inf
 
 from cuesta.bench import plan
 from cuesta.bench.fleet import Device
 from cuesta.bench.generator import MAX_UPLINKS_PER_TICK, TICK_S, Generator
 from cuesta.bench.group_radio import GroupRadio
 from cuesta.bench.node_timers import NodeTimers
-from cuesta.bench.plan import RanchPlan, Traffic
+from cuesta.bench.plan import LoadPlan, RanchPlan, Traffic
 from cuesta.reconciler.groups.sender import DECISION_LEAD_S
 from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.run.timers import serve_timers
 from cuesta.simulator.world.messages import MulticastRequest, QueueResponse
 from cuesta.simulator.world.network_server.multicast import TTS_MIN_LEAD_TIME_S
 
-MAX_WARMUP_S = 7200.0
 WARM_MEMBER_FRACTION = 0.99  # The warm-up ends one report after this many capable collars have heard a frame.
 _WARMUP_STEP_S = 0.5  # The fleet's clock waits for the nodes at this interval, so that no frame is late.
 
@@ -32,50 +33,75 @@ class GroupGenerator(Generator):
         traffic: Traffic,
         node_clock: SharedClock | None,
     ) -> None:
-        if node_clock is None:
-            raise ValueError("the warm-up needs nodes that share the fleet's clock")
         super().__init__(ranch_plans, total_collar_count, traffic, node_clock)
-        self._shared_clock = node_clock
         self._radio = GroupRadio(self._fleet)
         self._timers = NodeTimers()
-        # In a real-time run, this is the monotonic time of the fleet's time 0.
-        self._wall_origin: float | None = None
+        self._wall_origin: float | None = None  # In real time, the monotonic time of the fleet's time 0.
+        self._unmeasured_traffic: asyncio.Task[None] | None = None
 
-    async def _warm_up_fleet(self) -> None:
+    async def start_warm_up(self, is_whole_fleet: bool) -> None:
         fleet = self._fleet
         self._start_measurement(time.monotonic())
         fleet.epoch = time.time()
         fleet.start_reports()
-        for ranch in fleet.ranches:
-            address = self._shared_clock.get_timer_address(ranch.ranch_id)
-            self._cleanup.callback((await serve_timers(address, self._timers, fleet.epoch)).close)
+        self._next_api_call_s = inf
+        if self._node_clock:
+            for ranch in fleet.ranches:
+                address = self._node_clock.get_timer_address(ranch.ranch_id)
+                self._cleanup.callback((await serve_timers(address, self._timers, fleet.epoch)).close)
+        else:  # The fleet cannot pause, so it reports from now until the end of the load.
+            self._wall_origin = time.monotonic() - (time.time() - fleet.epoch)
+            self._unmeasured_traffic = asyncio.create_task(self._run_in_real_time(self._wall_origin, inf))
         capable_count = sum(device.collar.capabilities.groups for device in fleet.devices.values())
-        end_s = MAX_WARMUP_S
+        end_s: float = self._traffic.max_group_warm_up_s
         while fleet.time_s < end_s:
-            await self._run_events(fleet.time_s + _WARMUP_STEP_S)
-            while not (self._pool.is_idle and self._timers.is_idle):  # noqa: ASYNC110
-                await asyncio.sleep(TICK_S)
+            await self._advance_warm_up()
             if len(self._radio.reached_devices) >= WARM_MEMBER_FRACTION * capable_count:
                 end_s = min(end_s, fleet.time_s + 1.1 * plan.IDLE_INTERVAL_S)
-        self._next_api_call_s = fleet.time_s
+
+    async def finish_warm_up(self, is_whole_fleet: bool) -> None:
+        await self._open_consoles()
         await self._farmers.save_pending_edits(self._traffic.pending_fraction)
+
+    async def _advance_warm_up(self) -> None:
+        if self._unmeasured_traffic:
+            for task in (await asyncio.wait([self._unmeasured_traffic], timeout=_WARMUP_STEP_S))[0]:
+                task.result()
+            return
+        await self._run_events(self._fleet.time_s + _WARMUP_STEP_S)
+        while not (self._pool.is_idle and self._timers.is_idle):  # noqa: ASYNC110
+            await asyncio.sleep(TICK_S)
 
     def _align_clock(self, started_at: float) -> None:
         """The bursts are planned in Unix time, so the epoch must not change."""
 
+    async def _measure_phase(self, load: LoadPlan, index: int, start_time: float) -> None:
+        await asyncio.sleep(start_time - time.monotonic())
+        if not load.edit_rates:
+            self._next_api_call_s = self._fleet.time_s
+        await super()._measure_phase(load, index, start_time)
+
     async def _run_phase(self, rate: float, scheduled_at: float, end_time: float) -> None:
         fleet = self._fleet
-        await asyncio.sleep(scheduled_at - time.monotonic())
-        self._wall_origin = origin = scheduled_at - fleet.time_s
-        for ranch in fleet.ranches:
-            self._shared_clock.set_time(ranch.ranch_id, fleet.epoch + time.monotonic() - origin)
-        while fleet.time_s < end_time - origin:
-            await asyncio.sleep(TICK_S)
-            await self._run_events(min(time.monotonic(), end_time) - origin)
-            while fleet.time_s >= self._next_api_call_s:
-                self._start_api_call(origin + self._next_api_call_s)
+        if self._unmeasured_traffic:
+            self._unmeasured_traffic.cancel()
+        origin = self._wall_origin = self._wall_origin or scheduled_at - fleet.time_s
+        if self._node_clock:
+            for ranch in fleet.ranches:
+                self._node_clock.set_time(ranch.ranch_id, fleet.epoch + time.monotonic() - origin)
+        await self._run_in_real_time(origin, end_time)
         self._wall_origin = None
         self._result.group_member_count = len(self._radio.reached_devices)
+
+    async def _run_in_real_time(self, origin: float, end_time: float) -> None:
+        fleet = self._fleet
+        while fleet.time_s < end_time - origin:
+            await asyncio.sleep(TICK_S)
+            until_s = min(time.monotonic(), end_time) - origin
+            await self._run_events(until_s)
+            self._result.max_lag_s = max(self._result.max_lag_s, time.monotonic() - origin - until_s)
+            while fleet.time_s >= self._next_api_call_s:
+                self._start_due_api_call(origin + self._next_api_call_s)
 
     async def _run_events(self, until_s: float) -> None:
         """Send the uplinks, expire the timers and transmit the group frames that are due by `until_s`."""

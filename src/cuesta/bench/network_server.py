@@ -27,23 +27,27 @@ Webhooks = tuple[bytes, list[bytes]]  # This is a request target, and the body o
 
 
 class NetworkServer:
-    def __init__(self, traffic: Traffic, stream: Random) -> None:
+    def __init__(self, traffic: Traffic, random_generator: Random) -> None:
         self._traffic = traffic
-        self._stream = stream
+        self._random_generator = random_generator
         self._is_tts = traffic.dialect == Dialect.TTS
         self._encode_uplinks = (tts_bodies if self._is_tts else chirpstack_bodies).encode_uplink_bodies
         self._chosen_gateways: dict[Device, Gateway] = {}
 
     def receive_uplink(self, device: Device, payload: bytes, now: float) -> Webhooks:
         herd = device.herd
-        stream = self._stream
-        channel = Channel(stream.choice(EU868.uplink_frequencies_hz), DataRate(herd.spreading_factor))
+        random_generator = self._random_generator
+        channel = Channel(
+            random_generator.choice(EU868.uplink_frequencies_hz), DataRate(herd.spreading_factor)
+        )
         device.open_window = channel
-        snrs_db = [mean + round(4 * FADING_RANGE_DB * (stream.random() - 0.5)) / 4 for mean in MEAN_SNR_DB]
+        snrs_db = [
+            mean + round(4 * FADING_RANGE_DB * (random_generator.random() - 0.5)) / 4 for mean in MEAN_SNR_DB
+        ]
         pairs = list(zip(herd.gateways, snrs_db, strict=True))
         if not self._is_tts:
             min_snr_db = REQUIRED_SNR_DB[herd.spreading_factor] + PREFERRED_GATEWAY_MARGIN_DB
-            self._chosen_gateways[device] = stream.choice(
+            self._chosen_gateways[device] = random_generator.choice(
                 [each for each, snr_db in pairs if snr_db >= min_snr_db]
             )
         receptions = [(gateway.eui, NOISE_FLOOR_DBM + round(snr_db), snr_db) for gateway, snr_db in pairs]

@@ -24,22 +24,22 @@ class _NodePage(Struct):
 
 
 class Operator:
-    def __init__(self, target: Target, seed: int) -> None:
+    def __init__(self, target: Target, seed: int, release_rate: int) -> None:
         self._transport = Transport(target.urls, target.admin_token, RetryPolicy(), None)
         self._seed = seed
-        self._ranch_path = f"/ranches/bench{seed}-release"
+        self._ranch_paths = [f"/ranches/bench{seed}-release-{index}" for index in range(release_rate)]
 
     async def aclose(self) -> None:
         await self._transport.close()
 
-    async def create_release_ranch(self) -> None:
-        """Create a ranch whose collars never report, so that releasing them does not change the traffic."""
-        collars = [
-            {"dev_eui": f"02{self._seed:04X}FFFF{index:06X}", "herd_id": "herd"} for index in range(HERD_SIZE)
-        ]
-        await self._call_api("PUT", self._ranch_path, {"name": "Emergency releases"})
-        await self._call_api("POST", f"{self._ranch_path}/collars", {"collars": collars})
-        await self._call_api("POST", f"{self._ranch_path}/edits", {"herd_id": "herd", "geometry": _FENCE})
+    async def create_release_ranches(self) -> None:
+        """Create ranches whose collars never report, so that releasing them does not change the traffic."""
+        for ranch_index, path in enumerate(self._ranch_paths):
+            prefix = f"02{self._seed:04X}FFFF{ranch_index:03X}"
+            collars = [{"dev_eui": f"{prefix}{index:03X}", "herd_id": "herd"} for index in range(HERD_SIZE)]
+            await self._call_api("PUT", path, {"name": f"Emergency releases {self._seed}-{ranch_index}"})
+            await self._call_api("POST", f"{path}/collars", {"collars": collars})
+            await self._call_api("POST", f"{path}/edits", {"herd_id": "herd", "geometry": _FENCE})
 
     async def wait_for_placement(self) -> None:
         """Wait until ranches no longer move between the nodes."""
@@ -55,16 +55,22 @@ class Operator:
     async def measure_releases(self, started_at: float, duration_s: int) -> Samples:
         """Time each emergency release from its first attempt until it is saved."""
         samples = Samples(started_at)
-        await asyncio.sleep(started_at - time.monotonic())
-        while (sent_at := time.monotonic()) < started_at + duration_s:
+        async with asyncio.TaskGroup() as tasks:
+            for index, path in enumerate(self._ranch_paths):
+                first_time = started_at + RELEASE_INTERVAL_S * index / len(self._ranch_paths)
+                tasks.create_task(self._repeat_release(path, samples, first_time, started_at + duration_s))
+        return samples
+
+    async def _repeat_release(self, path: str, samples: Samples, first_time: float, end_time: float) -> None:
+        await asyncio.sleep(first_time - time.monotonic())
+        while (sent_at := max(first_time, time.monotonic())) < end_time:
             try:
-                await self._call_api("POST", f"{self._ranch_path}/release", {})
+                await self._call_api("POST", f"{path}/release", {})
                 samples.record_success(sent_at, time.monotonic())
-                await self._call_api("POST", f"{self._ranch_path}/release/undo", {})
+                await self._call_api("POST", f"{path}/release/undo", {})
             except ClientError:
                 samples.record_failure(sent_at)
             await asyncio.sleep(sent_at + RELEASE_INTERVAL_S - time.monotonic())
-        return samples
 
     async def _call_api(self, method: str, path: str, body: object) -> bytes:
         content = None if body is None else msgspec.json.encode(body)

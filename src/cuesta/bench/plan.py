@@ -4,7 +4,8 @@ Collars and farmers act on the fleet's own clock, which runs as fast as the requ
 of idle reports, transfers, acknowledgements, edits and reads is then the same at every rate and fleet size.
 """
 
-from dataclasses import dataclass, field
+from collections import Counter
+from dataclasses import dataclass, field, replace
 from enum import StrEnum
 from random import Random
 
@@ -23,8 +24,10 @@ TRANSFER_INTERVAL_S = 30
 IDLE_INTERVAL_S = 300
 EDITS_PER_HERD_SECOND = 0.5 / 1800  # Farmers move half of the herds in half an hour.
 READS_PER_EDIT = 10
+RANCH_ACTIVITY_SIGMA = 1.5  # The busiest tenth of the ranches make about 60% of the edits and reads.
 ESCAPES_PER_REPORT = 0.0005
-RELEASE_INTERVAL_S = 1.0  # This is the real time between the emergency releases of one small ranch.
+RELEASE_INTERVAL_S = 1.0  # The real time between the emergency releases of one small ranch.
+MAX_GROUP_WARM_UP_S = 7200
 
 
 class Mix(StrEnum):
@@ -44,10 +47,15 @@ class Traffic:
     protocol_1_fraction: float = 0.0
     has_ranch_in_url: bool = True
     group_fraction: float = 0.0  # This fraction of the protocol 2 collars can join groups.
+    max_group_warm_up_s: int = MAX_GROUP_WARM_UP_S  # On the fleet's clock.
 
     @property
     def copy_count(self) -> int:
         return 1 if self.is_deduplicated else RECEPTION_COUNT
+
+    @property
+    def needs_broker(self) -> bool:
+        return self.group_fraction > 0 and self.dialect == Dialect.CHIRPSTACK
 
     @property
     def pending_fraction(self) -> float:
@@ -63,6 +71,7 @@ class RanchPlan:
     first_dev_eui: int
     collar_count: int
     cell_index: int
+    console_count: int = 0
 
 
 @dataclass(frozen=True)
@@ -79,6 +88,13 @@ class Target:
 class LoadPlan:
     rates: list[float]  # These are the uplink webhooks per second, in consecutive phases. 0 is a pause.
     phase_duration_s: int
+    # The edits per real second in each phase. Without them, farmers edit on the fleet's clock.
+    edit_rates: list[float] | None = None
+    release_rate: int = 1
+
+    @property
+    def duration_s(self) -> int:
+        return len(self.rates) * self.phase_duration_s
 
 
 def plan_ranches(
@@ -88,12 +104,12 @@ def plan_ranches(
 
     One further ranch has `large_ranch_size` of the collars, unless that is 0.
     """
-    stream = Random(seed)
+    random_generator = Random(seed)
     drawn_count = collar_count - large_ranch_size
     ranch_count = max(1, round(drawn_count / COLLARS_PER_RANCH)) if drawn_count else 0
-    weights = [stream.lognormvariate(0, RANCH_SIZE_SIGMA) for _ in range(ranch_count)]
+    weights = [random_generator.lognormvariate(0, RANCH_SIZE_SIGMA) for _ in range(ranch_count)]
     sizes = sorted(filter(None, [large_ranch_size, *apportion_count(drawn_count, weights)]), reverse=True)
-    positions = stream.sample(range(len(sizes)), len(sizes))
+    positions = random_generator.sample(range(len(sizes)), len(sizes))
     # The first byte marks a locally administered EUI, which no manufactured device has.
     return [
         RanchPlan(
@@ -106,15 +122,29 @@ def plan_ranches(
     ]
 
 
+def assign_consoles(ranches: list[RanchPlan], console_count: int, seed: int) -> list[RanchPlan]:
+    """Give each console to a ranch, drawn in proportion to its size."""
+    weights = [ranch.collar_count for ranch in ranches]
+    counts = Counter(Random(seed).choices(ranches, weights, k=console_count))
+    return [replace(ranch, console_count=counts[ranch]) for ranch in ranches]
+
+
+def format_ranch_prefix(generator_index: int) -> str:
+    return f"gen{generator_index}-"
+
+
 def split_ranches(ranches: list[RanchPlan], max_share_count: int) -> list[list[RanchPlan]]:
-    """Divide whole cells into shares with about equal numbers of collars."""
+    """Divide whole cells into shares with about equal numbers of collars. An id then names its share."""
     cells: dict[int, list[RanchPlan]] = {}
     for ranch in ranches:
         cells.setdefault(ranch.cell_index, []).append(ranch)
     shares: list[list[RanchPlan]] = [[] for _ in range(min(max_share_count, len(cells)))]
     for cell in sorted(cells.values(), key=_count_collars, reverse=True):
         min(shares, key=_count_collars).extend(cell)
-    return shares
+    return [
+        [replace(ranch, ranch_id=format_ranch_prefix(index) + ranch.ranch_id) for ranch in share]
+        for index, share in enumerate(shares)
+    ]
 
 
 def _count_collars(ranches: list[RanchPlan]) -> int:

@@ -1,13 +1,13 @@
 """Latency samples, kept as one logarithmic histogram for each second of a run."""
 
 import math
-from collections import Counter, defaultdict
+from collections import Counter
 from dataclasses import dataclass, field
 from typing import Literal, get_args
 
 # A `receipt` is an uplink with a new receipt or an escape.
 Operation = Literal[
-    "webhook", "uplink", "receipt", "enqueue", "edit", "read", "release", "timer", "group_frame"
+    "webhook", "uplink", "receipt", "enqueue", "edit", "read", "release", "timer", "group_frame", "console"
 ]
 OPERATIONS: tuple[Operation, ...] = get_args(Operation)
 
@@ -24,29 +24,47 @@ class Summary:
     p50_ms: float | None
     p99_ms: float | None
     p999_ms: float | None
+    max_ms: float | None
 
 
 @dataclass
 class Samples:
     started_at: float = 0.0
     # This maps each second of scheduled time to its counts by bucket.
-    histograms: defaultdict[int, Counter[int]] = field(default_factory=lambda: defaultdict(Counter))
+    histograms: dict[int, dict[int, int]] = field(default_factory=dict)
 
     def record_success(self, scheduled_at: float, now: float) -> None:
-        bucket = math.ceil(_BUCKETS_PER_DOUBLING * math.log2(max(now - scheduled_at, 1e-6)))
-        self.histograms[int(scheduled_at - self.started_at)][bucket] += 1
+        self._count_sample(
+            scheduled_at, math.ceil(_BUCKETS_PER_DOUBLING * math.log2(max(now - scheduled_at, 1e-6)))
+        )
 
     def record_failure(self, scheduled_at: float) -> None:
-        self.histograms[int(scheduled_at - self.started_at)][_FAILED_BUCKET] += 1
+        self._count_sample(scheduled_at, _FAILED_BUCKET)
+
+    def _count_sample(self, scheduled_at: float, bucket: int) -> None:
+        histogram = self.histograms.setdefault(math.floor(scheduled_at - self.started_at), {})
+        histogram[bucket] = histogram.get(bucket, 0) + 1
+
+
+@dataclass
+class GeneratorResult:
+    samples: dict[Operation, Samples]
+    failure_statuses: dict[int, int]  # The failed webhooks by status, where 0 means no response.
+    confirmation_count: int = 0
+    queue_request_count: int = 0
+    group_member_count: int = 0
+    group_fragment_count: int = 0
+    max_cpu_cores: float = 0.0  # The highest CPU use of any phase.
+    max_lag_s: float = 0.0  # The longest time by which an uplink was generated too late.
 
 
 def summarize_samples(parts: list[Samples], seconds: range) -> Summary:
     histogram: Counter[int] = Counter()
     for part in parts:
         for second in seconds:
-            histogram.update(part.histograms[second])
+            histogram.update(part.histograms.get(second, {}))
     failure_count = histogram[_FAILED_BUCKET]
-    percentiles = (_compute_percentile_ms(histogram, fraction) for fraction in (0.5, 0.99, 0.999))
+    percentiles = (_compute_percentile_ms(histogram, fraction) for fraction in (0.5, 0.99, 0.999, 1))
     return Summary(histogram.total() - failure_count, failure_count, *percentiles)
 
 

@@ -91,6 +91,9 @@ COMMANDS: list[CommandEntry] = [
     CommandEntry("check", "simulation.check:check_history", SIMULATE, "Check a history for violations."),
     CommandEntry("bench", "simulation.bench:bench", SIMULATE, "Measure a cluster under webhook load."),
     CommandEntry(
+        "bench-worker", "simulation.bench_hosts:run_worker", SIMULATE, "Join a benchmark from a host."
+    ),
+    CommandEntry(
         "simulate-udp",
         "simulation.simulate_udp:simulate_behind_server",
         SIMULATE,

@@ -2,34 +2,31 @@
 
 import math
 import os
+from pathlib import Path
 from typing import Annotated
-from urllib.parse import urlsplit
 
 import typer
 import uvloop
 
-from cuesta.bench.plan import IDLE_INTERVAL_S, RANCHES_PER_CELL, LoadPlan, Mix, Target, Traffic
-from cuesta.bench.report import BenchReport, PhaseReport
-from cuesta.bench.run import BenchOptions, LocalSetup, RemoteSetup, run_bench
+from cuesta.bench.plan import IDLE_INTERVAL_S, MAX_GROUP_WARM_UP_S, RANCHES_PER_CELL, LoadPlan, Mix, Traffic
+from cuesta.bench.report import BenchReport
+from cuesta.bench.run import BenchOptions, run_bench
+from cuesta.bench.setups import LocalSetup, RemoteSetup
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
-from cuesta.cli.common.output import (
-    JsonOption,
-    create_progress,
-    print_json,
-    print_table,
-    print_warning,
-    stdout,
-)
-from cuesta.cluster.local import MAX_NODE_COUNT
+from cuesta.cli.common.output import JsonOption, create_progress, print_json, print_warning
+from cuesta.cli.operations.cluster import load_spec
+from cuesta.cli.simulation.bench_hosts import parse_spec_setup, parse_url_setup
+from cuesta.cli.simulation.bench_report import print_report
+from cuesta.cluster.spec import MAX_NODE_COUNT
 from cuesta.deploy.configuration import REPLICATED_NODE_COUNT
-from cuesta.integrations.dialect import Dialect, validate_base_url
+from cuesta.integrations.dialect import Dialect
 from cuesta.simulator.run.errors import SimulationError
 
 DEFAULT_UPLINK_RATE = 1100
-MAX_COLLAR_COUNT = 1_200_000  # The nodes get every ranch's queue URL in one variable, limited to 128 KiB.
-MAX_GROUP_COLLAR_COUNT = 400_000  # The URLs of the MQTT brokers are longer.
+MAX_COLLAR_COUNT = 5_000_000
 COLLARS_PER_GROUP_GENERATOR = 15_000  # The warm-up needs more generators than the load.
 UPLINK_RATE_PER_GENERATOR = {Mix.DAWN: 1000, Mix.ENQUEUE_HEAVY: 400}
+CONSOLES_PER_GENERATOR = 300
 SATURATED_GENERATOR_CORES = 0.9
 LISTED_VIOLATION_COUNT = 10
 
@@ -48,6 +45,16 @@ def bench(
         ),
     ] = None,
     duration: Annotated[int, typer.Option(min=1, max=86_400, help="Seconds per phase.")] = 30,
+    edit_rate: Annotated[
+        list[float] | None,
+        typer.Option(
+            min=0,
+            max=10_000,
+            help="Edits per second: one for all phases, or one for each. Default: those of dawn.",
+        ),
+    ] = None,
+    release_rate: Annotated[int, typer.Option(min=0, max=1000, help="Emergency releases per second.")] = 1,
+    consoles: Annotated[int, typer.Option(min=0, max=100_000, help="Keep this many consoles open.")] = 0,
     mix: Annotated[Mix, typer.Option(help="The proportions of the traffic.")] = Mix.DAWN,
     dialect: Annotated[Dialect, typer.Option(help="The network server to imitate.")] = Dialect.TTS,
     deduplicate: Annotated[bool, typer.Option(help="Otherwise each uplink is three webhooks.")] = True,
@@ -63,6 +70,9 @@ def bench(
             min=0, max=1, help="The share of the other collars that have groups. Runs in real time."
         ),
     ] = Traffic.group_fraction,
+    group_warm_up: Annotated[
+        int, typer.Option(min=1, max=86_400, help="The most seconds of the fleet's time for forming groups.")
+    ] = MAX_GROUP_WARM_UP_S,
     ranch_in_url: Annotated[
         bool, typer.Option(help="Otherwise the ingress must learn the ranch of each collar.")
     ] = True,
@@ -93,12 +103,27 @@ def bench(
         list[str] | None, typer.Option(help="A load balancer; repeatable.", rich_help_panel=_REMOTE)
     ] = None,
     webhook_url: Annotated[
-        str | None, typer.Option(help="An ingress; default: the load balancers.", rich_help_panel=_REMOTE)
+        list[str] | None,
+        typer.Option(help="An ingress; repeatable. Default: the load balancers.", rich_help_panel=_REMOTE),
     ] = None,
     queue_url: Annotated[
-        str | None,
+        list[str] | None,
         typer.Option(
-            help="Serve the queue API here: the nodes' network server URL.", rich_help_panel=_REMOTE
+            help="Run a load generator that serves the queue API here; repeatable.", rich_help_panel=_REMOTE
+        ),
+    ] = None,
+    worker: Annotated[
+        list[str] | None,
+        typer.Option(
+            help="HOST or HOST:PORT of a `cuesta bench-worker`; repeatable.", rich_help_panel=_REMOTE
+        ),
+    ] = None,
+    spec: Annotated[
+        Path | None,
+        typer.Option(
+            dir_okay=False,
+            help="The file of `cuesta cluster prepare`, for the URLs and workers.",
+            rich_help_panel=_REMOTE,
         ),
     ] = None,
 ) -> None:
@@ -109,43 +134,47 @@ def bench(
     if max_downlinks_per_minute is None:
         max_downlinks_per_minute = Traffic.max_downlinks_per_minute if mix == Mix.DAWN else 0
     traffic = Traffic(
-        mix, dialect, deduplicate, max_downlinks_per_minute, protocol_1_fraction, ranch_in_url, group_fraction
+        mix,
+        dialect,
+        deduplicate,
+        max_downlinks_per_minute,
+        protocol_1_fraction,
+        ranch_in_url,
+        group_fraction,
+        group_warm_up,
     )
-    if group_fraction:
-        _validate_group_options(collars, has_rate=bool(rate), is_remote=bool(url or queue_url or webhook_url))
-        rate = [math.ceil(collars * traffic.copy_count / IDLE_INTERVAL_S)]
-    load = LoadPlan(list(rate or [DEFAULT_UPLINK_RATE * traffic.copy_count]), duration)
-    if not any(load.rates):
-        raise CommandError("at least one --rate must be above 0")
+    rates = _select_rates(rate, collars, traffic)
+    load = LoadPlan(rates, duration, _select_edit_rates(edit_rate, len(rates)), release_rate)
     if large_ranch > collars:
         raise CommandError(f"--large-ranch {large_ranch} exceeds --collars {collars}")
+    has_urls = bool(url or queue_url or webhook_url)
+    if (has_urls or spec or worker) and (cores, kill_node_at, tls) != (None, None, None):
+        raise CommandError("--cores, --kill-node-at and --tls apply only to a local cluster")
+    if (kill_node_at or 0) >= load.duration_s:
+        raise CommandError(f"--kill-node-at {kill_node_at} is after the end of the run")
+    if spec and has_urls:
+        raise CommandError("--spec replaces --url, --webhook-url and --queue-url")
     setup: LocalSetup | RemoteSetup
-    if url or queue_url or webhook_url:
-        if cores is not None or kill_node_at is not None or tls is not None:
-            raise CommandError(
-                "--cores, --kill-node-at and --tls apply only to a local cluster, without --url"
-            )
-        setup = _parse_remote_setup(url, webhook_url, queue_url)
-        generator_count = 1
+    if spec:
+        setup = parse_spec_setup(load_spec(spec), traffic, worker or [])
+    elif has_urls or worker:
+        setup = parse_url_setup(url or [], webhook_url or [], queue_url or [], worker or [])
     else:
-        setup = LocalSetup(nodes, database_nodes, cores, kill_node_at, is_encrypted=tls is not False)
-        _validate_local_setup(setup, load)
-        uplink_rate = max(load.rates) / traffic.copy_count
-        needed_count = (
-            collars / COLLARS_PER_GROUP_GENERATOR
-            if group_fraction
-            else uplink_rate / UPLINK_RATE_PER_GENERATOR[mix]
+        generator_count = _count_generators(collars, consoles, load, traffic)
+        setup = _build_local_setup(
+            nodes, database_nodes, generator_count, cores, is_encrypted=tls is not False
         )
-        generator_count = min(math.ceil(needed_count), _count_spare_cpus(setup))
-    report = _run_with_progress(
-        BenchOptions(
-            collars, seed, generator_count, load, traffic, setup, ranches_per_cell, large_ranch, warm_up
-        )
+    options = BenchOptions(
+        collars, seed, load, traffic, setup, ranches_per_cell, large_ranch, warm_up, consoles, kill_node_at
     )
+    _print_result(_run_with_progress(options), as_json)
+
+
+def _print_result(report: BenchReport, as_json: bool) -> None:
     if as_json:
         print_json(report)
     else:
-        _print_report(report)
+        print_report(report)
     if report.max_generator_cpu_cores > SATURATED_GENERATOR_CORES:
         print_warning("a load generator was saturated, so the latencies include its delay")
     if report.violations:
@@ -153,52 +182,53 @@ def bench(
         raise CommandError(f"{len(report.violations):,} collars have a wrong state:\n{details}", EXIT_FAILURE)
 
 
-def _validate_group_options(collar_count: int, *, has_rate: bool, is_remote: bool) -> None:
-    if has_rate:
-        raise CommandError("--group-fraction runs in real time: set the load with --collars, not --rate")
-    if is_remote:
-        raise CommandError("--group-fraction applies only to a local cluster, without --url")
-    if collar_count > MAX_GROUP_COLLAR_COUNT:
-        raise CommandError(f"--group-fraction allows at most {MAX_GROUP_COLLAR_COUNT:,} collars")
+def _select_rates(rates: list[int] | None, collar_count: int, traffic: Traffic) -> list[float]:
+    if traffic.group_fraction:
+        if rates:
+            raise CommandError("--group-fraction runs in real time: set the load with --collars, not --rate")
+        return [math.ceil(collar_count * traffic.copy_count / IDLE_INTERVAL_S)]
+    if rates and not any(rates):
+        raise CommandError("at least one --rate must be above 0")
+    return list(rates or [DEFAULT_UPLINK_RATE * traffic.copy_count])
 
 
-def _validate_local_setup(setup: LocalSetup, load: LoadPlan) -> None:
-    if setup.database_node_count not in (1, REPLICATED_NODE_COUNT):
+def _select_edit_rates(edit_rates: list[float] | None, phase_count: int) -> list[float] | None:
+    if not edit_rates:
+        return None
+    if len(edit_rates) not in (1, phase_count) or not all(map(math.isfinite, edit_rates)):
+        raise CommandError(f"--edit-rate takes one number, or one for each of the {phase_count} phases")
+    return edit_rates * (phase_count // len(edit_rates))
+
+
+def _count_generators(collar_count: int, console_count: int, load: LoadPlan, traffic: Traffic) -> int:
+    needed_count = (
+        collar_count / COLLARS_PER_GROUP_GENERATOR
+        if traffic.group_fraction
+        else max(load.rates) / traffic.copy_count / UPLINK_RATE_PER_GENERATOR[traffic.mix]
+    )
+    return math.ceil(needed_count + console_count / CONSOLES_PER_GENERATOR)
+
+
+def _build_local_setup(
+    node_count: int,
+    database_node_count: int,
+    generator_count: int,
+    core_count: int | None,
+    *,
+    is_encrypted: bool,
+) -> LocalSetup:
+    if database_node_count not in (1, REPLICATED_NODE_COUNT):
         raise CommandError(f"--database-nodes must be 1 or {REPLICATED_NODE_COUNT}")
-    if _count_spare_cpus(setup) < 1:
-        raise CommandError(f"--cores {setup.core_count} leaves no CPU for the load generator")
-    if (setup.kill_node_at_s or 0) >= len(load.rates) * load.phase_duration_s:
-        raise CommandError(f"--kill-node-at {setup.kill_node_at_s} is after the end of the run")
-
-
-def _count_spare_cpus(setup: LocalSetup) -> int:
-    return len(os.sched_getaffinity(0)) - (setup.core_count or 0)
-
-
-def _parse_remote_setup(
-    urls: list[str] | None, webhook_url: str | None, queue_url: str | None
-) -> RemoteSetup:
-    if not urls or not queue_url:
-        raise CommandError("a running cluster requires both --url and --queue-url")
-    names = "CUESTA_ADMIN_TOKEN", "CUESTA_WEBHOOK_TOKEN", "CUESTA_NETWORK_SERVER_KEY"
-    if missing := [name for name in names if not os.environ.get(name)]:
-        raise CommandError(f"--url requires these variables: {', '.join(missing)}")
-    admin_token, webhook_token, queue_key = (os.environ[name] for name in names)
-    try:
-        api_urls = list(map(validate_base_url, urls))
-        webhook_urls = [validate_base_url(webhook_url)] if webhook_url else api_urls
-        target = Target(api_urls, webhook_urls, admin_token, webhook_token)
-        queue = urlsplit(validate_base_url(queue_url))
-    except ValueError as error:
-        raise CommandError(str(error)) from None
-    if queue.scheme != "http" or not queue.hostname or not queue.port or queue.path:
-        raise CommandError(f"--queue-url must be http://HOST:PORT, not {queue_url!r}")
-    return RemoteSetup(target, (queue.hostname, queue.port), queue_key)
+    if (spare_count := len(os.sched_getaffinity(0)) - (core_count or 0)) < 1:
+        raise CommandError(f"--cores {core_count} leaves no CPU for the load generator")
+    return LocalSetup(
+        node_count, database_node_count, min(generator_count, spare_count), core_count, is_encrypted
+    )
 
 
 def _run_with_progress(options: BenchOptions) -> BenchReport:
     with create_progress() as progress:
-        task = progress.add_task("", total=len(options.load.rates) * options.load.phase_duration_s)
+        task = progress.add_task("", total=options.load.duration_s)
 
         def show_progress(description: str, elapsed_s: int) -> None:
             progress.update(task, description=description, completed=elapsed_s)
@@ -207,53 +237,3 @@ def _run_with_progress(options: BenchOptions) -> BenchReport:
             return uvloop.run(run_bench(options, show_progress))
         except SimulationError as error:
             raise CommandError(str(error)) from None
-
-
-def _print_report(report: BenchReport) -> None:
-    for phase in report.phases:
-        _print_phase(phase)
-    for status, count in sorted(report.failure_statuses.items()):
-        stdout.print(f"{count:,} webhooks got {f'status {status}' if status else 'no response'}.")
-    if report.group_member_count:
-        stdout.print(
-            f"{report.group_member_count:,} collars are in groups, "
-            f"and took {report.group_fragment_count:,} fragments from group frames."
-        )
-    correct_count = report.collar_count - len(report.violations)
-    stdout.print(
-        f"{report.confirmation_count:,} fences confirmed. "
-        f"Final state correct for {correct_count:,} of {report.collar_count:,} collars."
-    )
-
-
-def _print_phase(phase: PhaseReport) -> None:
-    title = f"Rate {phase.offered_rate:,.0f}: {phase.webhooks_per_second:,.0f} webhooks/s answered"
-    stdout.print(title, style="bold")
-    print_table(
-        ["Operation", "Succeeded", "Failed", "p50 ms", "p99 ms", "p99.9 ms"],
-        [
-            [
-                name,
-                f"{each.success_count:,}",
-                f"{each.failure_count:,}",
-                each.p50_ms,
-                each.p99_ms,
-                each.p999_ms,
-            ]
-            for name, each in phase.operations.items()
-            if each.success_count or each.failure_count
-        ],
-    )
-    if phase.backend_cpu_us_per_uplink:
-        print_table(
-            ["Service", "CPU cores", "Private MiB"],
-            [
-                [name, f"{each.cpu_cores:.2f}", f"{each.private_mib:.0f}"]
-                for name, each in phase.services.items()
-            ],
-        )
-        stdout.print(
-            f"Backend: {phase.backend_cpu_us_per_uplink:,.0f} µs of CPU per uplink, "
-            f"{phase.backend_bytes_per_collar:,.0f} bytes per collar"
-        )
-    stdout.print()

@@ -16,6 +16,7 @@ import msgspec
 from cuesta.cluster.network.ports import LOOPBACK_HOST, PortAllocator
 from cuesta.cluster.network.proxy import ProxyState, Route
 from cuesta.cluster.services.service import Service
+from cuesta.cluster.spec import Layout
 from cuesta.deploy.endpoint import Endpoint
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.process import Command, ProcessTree
@@ -114,3 +115,17 @@ class Network:
         if self._proxy:
             await self._proxy.stop()
         self._ports.close()
+
+
+class LayoutNetwork(Network):
+    """A network of several hosts, whose layout fixes every address."""
+
+    def __init__(self, data_directory: Path, layout: Layout) -> None:
+        super().__init__(data_directory)
+        self._layout = layout
+
+    def create_endpoint(
+        self, service: Service, purpose: str, *, is_fixed: bool = False, is_proxied: bool = True
+    ) -> Endpoint:
+        address = self._layout.get_address(service.name, purpose)
+        return Endpoint(address, address)

@@ -1,7 +1,9 @@
 """The webhook ingress (`cuesta ingress`) as a supervised service."""
 
+import contextlib
 import sys
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 
 from cuesta.cluster.context import ClusterContext
 from cuesta.cluster.services.service import Service
@@ -9,6 +11,8 @@ from cuesta.deploy.credentials import AUTHORITY_FILE
 from cuesta.deploy.files import write_service_files
 from cuesta.deploy.probes import fetch_body
 from cuesta.deploy.process import Command
+
+NICENESS = -10  # This gives about ten times the scheduling weight of another service.
 
 
 class Ingress(Service):
@@ -20,8 +24,9 @@ class Ingress(Service):
         node_addresses: Sequence[str],
         environment: Mapping[str, str],
         worker_count: int | None,
+        name: str = "ingress",
     ) -> None:
-        super().__init__("ingress", context.data_directory)
+        super().__init__(name, context.data_directory)
         self._http_client = context.http_client
         # No partition separates the ingress from the network server, whose host it shares, so it needs no
         # proxy.
@@ -35,15 +40,22 @@ class Ingress(Service):
         }
         if worker_count:
             variables["CUESTA_INGRESS_WORKERS"] = str(worker_count)
+        self._tls_files = {AUTHORITY_FILE: context.identity.authority} if context.is_encrypted else {}
         if context.is_encrypted:
-            write_service_files(self.directory, {AUTHORITY_FILE: context.identity.authority})
             variables["CUESTA_NODE_AUTHORITY"] = str(self.directory / AUTHORITY_FILE)
         self._command = Command(
             [sys.executable, "-P", "-m", "cuesta", "ingress"], {**environment, **variables}
         )
 
     async def prepare_command(self) -> Command:
+        if self._tls_files:
+            write_service_files(self.directory, self._tls_files)
         return self._command
+
+    def raise_priority(self) -> None:
+        """Give the running ingress the CPU weight of its systemd unit. Only root can."""
+        with contextlib.suppress(OSError):
+            Path(f"/proc/{self.pid}/autogroup").write_text(str(NICENESS))
 
     async def is_ready(self) -> bool:
         return await fetch_body(self._http_client, f"{self.url}/healthz") is not None

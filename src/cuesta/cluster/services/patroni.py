@@ -4,9 +4,13 @@ from collections.abc import Sequence
 from typing import Literal
 
 from cuesta.cluster.context import ClusterContext
-from cuesta.cluster.network.ports import LOOPBACK_HOST
 from cuesta.cluster.services.postgres import DatabaseNode
-from cuesta.deploy.configuration import build_tls_parameters, format_database_url, render_patroni_files
+from cuesta.deploy.configuration import (
+    POSTGRESQL_PARAMETERS,
+    build_tls_parameters,
+    format_database_url,
+    render_patroni_files,
+)
 from cuesta.deploy.files import write_service_files
 from cuesta.deploy.probes import fetch_json
 from cuesta.deploy.process import Command
@@ -74,7 +78,7 @@ class PatroniNode(DatabaseNode):
             local_node=Peer(self.api_endpoint.listen_address, self.superuser_url),
             peers=peers,
             identity=self._context.identity,
-            required_parameters={},
+            required_parameters=dict(self._context.database_parameters),
         )
 
     async def _render_files(self) -> dict[str, str]:
@@ -83,7 +87,8 @@ class PatroniNode(DatabaseNode):
             api=self.api_endpoint,
             postgres=self.endpoint,
             etcd_addresses=self._etcd_addresses,
-            client_hosts=[LOOPBACK_HOST],
+            client_hosts=self._context.client_hosts,
+            parameters={**POSTGRESQL_PARAMETERS, **self._context.database_parameters},
             secrets=self._context.secrets,
             local_parameters=build_tls_parameters(DIRECTORY_PLACEHOLDER)
             if self._context.is_encrypted

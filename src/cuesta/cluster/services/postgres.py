@@ -47,7 +47,8 @@ class StandalonePostgres(DatabaseNode):
         if not data_directory.exists():
             await self._initialize_data_directory()
         host, port = self.endpoint.listen_address.split(":")
-        parameters = {**POSTGRESQL_PARAMETERS, "listen_addresses": host, "port": port}
+        parameters = {**POSTGRESQL_PARAMETERS, **self._context.database_parameters}
+        parameters |= {"listen_addresses": host, "port": port}
         parameters["shared_buffers"] = "256MB"  # This server is for development, with small fleets.
         options = [f"--{name}={value}" for name, value in parameters.items()]
         return Command(

@@ -29,7 +29,7 @@ _PACKET_ID_BYTES = 2
 
 @contextlib.asynccontextmanager
 async def serve_gateway_broker(
-    password: str, handle_request: MulticastHandler, port: int = 0
+    password: str, handle_request: MulticastHandler, port: int = 0, host: str = LOOPBACK_HOST
 ) -> AsyncIterator[str]:
     """Serve holders of `password`, and yield a broker URL that contains it. Port 0 selects a free port."""
     writers: set[asyncio.StreamWriter] = set()
@@ -41,14 +41,17 @@ async def serve_gateway_broker(
                 await _answer_packets(reader, writer, handle_request)
         writers.remove(writer)
 
-    server = await asyncio.start_server(serve_client, LOOPBACK_HOST, port)
+    server = await asyncio.start_server(serve_client, host, port)
     try:
-        port = server.sockets[0].getsockname()[1]
-        yield f"mqtt://cuesta:{quote(password, safe='')}@{LOOPBACK_HOST}:{port}/simulated"
+        yield format_broker_url(password, host, server.sockets[0].getsockname()[1])
     finally:
         server.close()
         for writer in writers:
             writer.close()
+
+
+def format_broker_url(password: str, host: str, port: int) -> str:
+    return f"mqtt://cuesta:{quote(password, safe='')}@{host}:{port}/simulated"
 
 
 async def _authenticate_client(

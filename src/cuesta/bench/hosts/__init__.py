@@ -1,0 +1,1 @@
+"""Runs load generators and measurements on the hosts of a benchmark."""

@@ -1,0 +1,1 @@
+"""Measures where the machines and the database spend their time."""

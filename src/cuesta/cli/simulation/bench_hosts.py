@@ -1,0 +1,126 @@
+"""`cuesta bench-worker`, and the options with which `cuesta bench` finds a cluster on other hosts."""
+
+import asyncio
+import os
+import re
+import signal
+import ssl
+from pathlib import Path
+from typing import Annotated
+
+import typer
+import uvloop
+
+from cuesta.bench import node_settings
+from cuesta.bench.hosts.remote import DEFAULT_WORKER_PORT, serve_worker
+from cuesta.bench.hosts.tls import create_tls_context
+from cuesta.bench.plan import Target, Traffic
+from cuesta.bench.setups import RemoteSetup
+from cuesta.bench.usage.machine import MachineMonitor
+from cuesta.cli.common.errors import CommandError
+from cuesta.cli.common.output import stderr
+from cuesta.cluster.spec import MAX_GENERATOR_COUNT, ClusterSpec
+from cuesta.integrations.dialect import validate_base_url
+
+TOKEN_VARIABLE = "CUESTA_BENCH_TOKEN"
+
+
+def run_worker(
+    host: Annotated[str, typer.Option(help="This host's address, by which the other hosts reach it.")],
+    port: Annotated[int, typer.Option(min=1, max=65535, help="The port to listen on.")] = DEFAULT_WORKER_PORT,
+    data_directory: Annotated[
+        Path | None,
+        typer.Option(
+            "--data-dir",
+            file_okay=False,
+            help="That of `cuesta cluster up` on this host. Default: measure the units of `cuesta deploy`.",
+        ),
+    ] = None,
+) -> None:
+    """Measure this host for `cuesta bench`, and run its load generators, until SIGINT or SIGTERM.
+
+    Set CUESTA_BENCH_TOKEN to the same random secret here and for `cuesta bench`.
+    """
+    tls_context = _load_tls_context(is_server=True)
+    try:
+        uvloop.run(_serve_until_signal(MachineMonitor(host, data_directory), port, tls_context))
+    except OSError as error:
+        raise CommandError(f"cannot listen on {host}:{port}: {error.strerror}") from None
+
+
+async def _serve_until_signal(monitor: MachineMonitor, port: int, tls_context: ssl.SSLContext) -> None:
+    stop = asyncio.Event()
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(signal_number, stop.set)
+    async with serve_worker(monitor, port, tls_context):
+        stderr.print(f"The worker listens on {monitor.host}:{port}.")
+        await stop.wait()
+
+
+def parse_url_setup(
+    urls: list[str], webhook_urls: list[str], queue_urls: list[str], workers: list[str]
+) -> RemoteSetup:
+    if not urls or not queue_urls:
+        raise CommandError("a running cluster requires both --url and --queue-url")
+    if len(set(queue_urls)) < len(queue_urls) or len(queue_urls) > MAX_GENERATOR_COUNT:
+        raise CommandError(f"--queue-url takes at most {MAX_GENERATOR_COUNT} URLs, each once")
+    names = "CUESTA_ADMIN_TOKEN", "CUESTA_WEBHOOK_TOKEN", node_settings.KEY_VARIABLE
+    if missing := [name for name in names if not os.environ.get(name)]:
+        raise CommandError(f"--url requires these variables: {', '.join(missing)}")
+    admin_token, webhook_token, queue_key = (os.environ[name] for name in names)
+    try:
+        api_urls = list(map(validate_base_url, urls))
+        target = Target(
+            api_urls, list(map(validate_base_url, webhook_urls)) or api_urls, admin_token, webhook_token
+        )
+        return _build_setup(target, queue_urls, queue_key, os.environ.get("CUESTA_DATABASE_URL"), workers)
+    except ValueError as error:
+        raise CommandError(str(error)) from None
+
+
+def parse_spec_setup(spec: ClusterSpec, traffic: Traffic, workers: list[str]) -> RemoteSetup:
+    """Every host has a worker, on the default port unless `workers` names another."""
+    layout, environment = spec.layout, spec.layout.environment
+    for option, variable, value in [
+        ("--dialect", node_settings.DIALECT_VARIABLE, traffic.dialect.value),
+        (
+            "--max-downlinks-per-minute",
+            node_settings.DOWNLINK_LIMIT_VARIABLE,
+            str(traffic.max_downlinks_per_minute),
+        ),
+    ]:
+        if environment[variable] != value:
+            raise CommandError(f"the cluster was prepared for {option} {environment[variable]}, not {value}")
+    if traffic.needs_broker and environment[node_settings.BROKER_VARIABLE] == "{}":
+        raise CommandError("--group-fraction requires a cluster that was prepared with --groups")
+    api_urls, webhook_urls = (
+        [f"http://{address}" for address in layout.list_addresses(kind)] for kind in ("nginx", "ingress")
+    )
+    target = Target(api_urls, webhook_urls, spec.secrets.admin_token, spec.secrets.webhook_token)
+    workers = [*(host.address for host in layout.hosts), *workers]
+    return _build_setup(
+        target, layout.list_queue_urls(), environment[node_settings.KEY_VARIABLE], spec.database_url, workers
+    )
+
+
+def _build_setup(
+    target: Target, queue_urls: list[str], queue_key: str, database_url: str | None, workers: list[str]
+) -> RemoteSetup:
+    queue_addresses = list(map(node_settings.parse_address, queue_urls))
+    tls_context = _load_tls_context(is_server=False) if workers else None
+    return RemoteSetup(
+        target, queue_addresses, queue_key, database_url, dict(map(_parse_worker, workers)), tls_context
+    )
+
+
+def _parse_worker(text: str) -> tuple[str, int]:
+    if not (match := re.fullmatch(r"([\w.-]+)(?::(\d{1,5}))?", text, re.ASCII)) or int(match[2] or 0) > 65535:
+        raise CommandError(f"--worker must be HOST or HOST:PORT, not {text!r}")
+    return match[1].lower(), int(match[2] or DEFAULT_WORKER_PORT)
+
+
+def _load_tls_context(*, is_server: bool) -> ssl.SSLContext:
+    try:
+        return create_tls_context(os.environ.get(TOKEN_VARIABLE, ""), is_server=is_server)
+    except ValueError as error:
+        raise CommandError(f"set {TOKEN_VARIABLE}: {error}") from None
