@@ -33,14 +33,14 @@ A reviewer tried the first version on ChirpStack 4.20.2, and found these defects
 - **Statistics were taken to be at most 60 s old.** With an interval of 300 s they cancelled frames that had been sent (50.3 s). The gateway's `last_seen_at` now limits what they cover,
   no logged frame can be disproved, and `check` reports late statistics.
 - **Half of an allowance for recent assumptions** stopped a release at 10.4 s beside 60 unanswered sensors. A release now scales them by the share of the earlier ones that the records confirm.
-  Beside a complete log, they now [count in full](release-discounted-answers.md).
+  Beside a complete log, they now [count in full](bugs/release-discounted-answers.md).
 - **`check` called a new gateway's short log good**, although it shows nothing about the limit. Its status is now `unknown`.
 
 ## What has no fix
 
 Take a gateway without readable records, and 14 uplinks at SF12 of devices whose counters cannot be read. In one history none was answered. In the other, each got
 MAC commands, and the allowance is spent. Every webhook and response is equal. A release must be sent in the first, and breaks the law in the second. The same
-pair exists after [a restore](airtime-after-restore.md), and behind The Things Stack without enforcement, whose events name no gateway. With statistics but no log,
+pair exists after [a restore](bugs/airtime-after-restore.md), and behind The Things Stack without enforcement, whose events name no gateway. With statistics but no log,
 the two histories have equally many frames, of different lengths or data rates. With another tenant's private gateway, they differ in which gateway will send the first frame.
 
 Animals that cannot be released are the greater harm, so the release is sent, and `check` fails for each of these networks. Fences always wait.

@@ -21,4 +21,4 @@ quarter of what the gateway may send in an hour, and a collar that is left out g
 would be lost in a crash, which looks the same when the lease is granted, and would then block a release for 11 minutes.
 
 **A collar that has never reported** waits for the database, as the manual states. In one history, another node has just committed a change whose warnings assume that the
-collar holds nothing. In the other it has not. The owner [cannot tell them apart](first-contacts-in-a-failover.md#collars-that-were-never-heard), and only waiting keeps P8 in both.
+collar holds nothing. In the other it has not. The owner [cannot tell them apart](bugs/first-contacts-in-a-failover.md#collars-that-were-never-heard), and only waiting keeps P8 in both.

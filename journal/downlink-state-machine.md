@@ -34,7 +34,7 @@ Seeds 0 to 10,001 were run again, recording the recovery time and the result of 
 Seeds 3488, 7327, 8757 and 9130 need 3.5 to 3.6 hours, and all others at most 2.8. All four have a Things Stack without a duty cycle, the webhook filter of release 0.2.0,
 and a server clock that is 0.6 s behind. Each sent event then lacks its id and seems to precede the write, so even on a healthy network every fragment keeps its SF12 reservation.
 A webhook that is 0.6 s late, with an earlier item in the queue, gives the same timestamps. Releasing the reservation would therefore be unsafe, and the backend is right.
-The limit is three hours again, and four for that configuration alone, until [a listing of the queue](unverified-sent-events.md) removed that exception.
+The limit is three hours again, and four for that configuration alone, until [a listing of the queue](bugs/unverified-sent-events.md) removed that exception.
 
 The check of repeated frames is weaker than the original, and the six failures were real: seeds 959, 1376, 3001, 4867, 5353 and 8790 each send a frame that has no charge.
 Of all seeds, 154 had a repetition, and none exceeded the leases or the allowance. The original check has since been restored.

@@ -45,7 +45,7 @@ The stricter model then failed on these seeds, each time because its own predict
 | 41000108 | The author of a due fence is whoever assigned it last, also if its move is older than the undone change. |
 | 41220018 | The backup knows a retired collar's version. |
 | 41190061 | An hour of the model's time can pass within one batch of contacts. |
-| 41190074, 41190136 | A collar with a lost version [awaits a farmer again](registration-after-a-restore.md) if it is transferred before a chosen fence arrives. |
+| 41190074, 41190136 | A collar with a lost version [awaits a farmer again](bugs/registration-after-a-restore.md) if it is transferred before a chosen fence arrives. |
 | 42000034 | A merge of a herd into the one that it was copied from keeps the due move. If it drops a pending move, it reissues that move, so the manual requires `unknown_version`. |
 | 43000409 | A paddock that is redrawn during a review changes a pending move's fence. The model now requires `plan_changed`. |
 | 7002 of `tests.restores` | A backup that follows a restore contains which collars still await a farmer. |
@@ -69,7 +69,7 @@ Of the first 340 fresh sequences on a large machine, 11 failed.
 
 | Seeds | Cause | Change |
 |---|---|---|
-| 22000017, 22000041, 22000066, 22100072 | An event named an edit that got 404 | See [automatic-edit-not-found.md](automatic-edit-not-found.md) |
+| 22000017, 22000041, 22000066, 22100072 | An event named an edit that got 404 | See [automatic-edit-not-found.md](bugs/automatic-edit-not-found.md) |
 | 22100029, 22100098 | A rejoin got `superseded`, because an undone release still listed the same pen | The comparison of suspended pens includes their release |
 | 9063032, an earlier sequence | A herd omitted a suspended pen, because the same edit applied to another of its collars | Pens are compared for each collar |
 | 22000026, 22100118, 22200014, 22200018 | After a restore, a silent collar no longer blocks a cancellation, so its `due_version` rises | The model follows the manual, and instead requires that the collar never activates that version |

@@ -41,7 +41,7 @@ Bulk requests no longer count, and one ranch's slow requests refuse only its own
 One wrong guess was that ChirpStack's enqueues never resume after a burst. That run had 6,000 collars, whose clock ran 200 times too fast.
 With 20,000 or 60,000 they resume at once.
 
-Two later runs at 800 on The Things Stack needed 11 and 12 s, and the [shorter limit](api-limit-after-an-overload.md) was suspected. But the same
+Two later runs at 800 on The Things Stack needed 11 and 12 s, and the [shorter limit](bugs/api-limit-after-an-overload.md) was suspected. But the same
 code needed 3 s while the host withheld 4 of 32 cores, and 16 s while it withheld 9. In that run, service was mostly not normal before the first burst either.
 
 ## Near capacity, no stall outlasts its cause

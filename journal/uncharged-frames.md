@@ -31,4 +31,4 @@ those that ChirpStack must rank below it are exempt (`test_a_full_gateway_stops_
 **Tests.** The last ten of `tests/reconciler/test_other_downlinks.py`, and `test_tts_check_reports_a_webhook_that_the_nodes_cannot_use`.
 `test_backend_keeps_the_duty_cycle_where_the_network_does_not` keeps its limits, but now supplies the frame log. Without one, its thirteenth frame could make 36.3 s.
 
-Two of these charges [blocked emergency releases](assumed-airtime-blocked-releases.md), and were limited or removed.
+Two of these charges [blocked emergency releases](bugs/assumed-airtime-blocked-releases.md), and were limited or removed.

@@ -58,7 +58,7 @@ Wrong guesses:
   somewhere, and each misplaced report attracted its successors. A time now needs a known clock offset, or near counters on both sides.
 - Letting any report continue an escape whose last report was live raised merges from 4.6% to 9.5% of the runs.
 - The property test gave the log all reports, while the database loads only the last hour. With that window it found
-  [a further bug](repeated-report-ended-escape.md), and it now always uses it.
+  [a further bug](bugs/repeated-report-ended-escape.md), and it now always uses it.
 
 ## What remains
 

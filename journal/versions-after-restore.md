@@ -73,4 +73,4 @@ first issued. The rule for a new database now applies after every restore: a col
 counter to the version that it reports, and only what a farmer has chosen since is issued again. A version number can therefore
 have meant another fence in a lost database. Tags cover the fence, so that never confirms anything.
 
-Each restore now also [leaves a record](lost-restored-database.md), so this rule is needed only where that is lost too.
+Each restore now also [leaves a record](bugs/lost-restored-database.md), so this rule is needed only where that is lost too.

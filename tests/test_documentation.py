@@ -54,7 +54,7 @@ def find_broken_links(page):
 
 
 def test_all_relative_links_and_anchors_resolve():
-    patterns = ["README.md", "CHANGELOG.md", "docs/**/*.md", "journal/*.md"]
+    patterns = ["README.md", "CHANGELOG.md", "docs/**/*.md", "journal/**/*.md"]
     pages = [page for pattern in patterns for page in REPOSITORY_DIRECTORY.glob(pattern)]
 
     broken_links = [

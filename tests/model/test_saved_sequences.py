@@ -8,7 +8,7 @@ from tests.model.backend import start_backend
 from tests.model.runner import parse_steps
 
 DIRECTORY = Path(__file__).parent / "sequences"
-OPEN_BUG = pytest.mark.xfail(strict=True, reason="a known issue in README.md")
+OPEN_BUG = pytest.mark.xfail(strict=True, reason="a known issue in docs/known-issues.md")
 CASES = [
     pytest.param(path, id=path.stem, marks=[OPEN_BUG] if path.parent.name == "open" else [])
     for path in sorted(DIRECTORY.rglob("*.jsonl"))

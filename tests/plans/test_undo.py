@@ -111,7 +111,9 @@ def test_a_review_covers_a_risk_that_has_disappeared_for_one_herd(herd_count):
     ("ended_count", "new_count"),
     [
         *[(0, 0), (398, 0), (0, 1), (1, 1), (398, 1), (900, 1)],
-        pytest.param(399, 0, marks=pytest.mark.xfail(strict=True, reason="a known issue in README.md")),
+        pytest.param(
+            399, 0, marks=pytest.mark.xfail(strict=True, reason="a known issue in docs/known-issues.md")
+        ),
     ],
 )
 def test_a_review_of_a_thousand_risks_covers_ended_risks_but_no_new_one(ended_count, new_count):

@@ -22,7 +22,7 @@ def assert_no_violations(violations):
 def mark_open_bug(depends_on_timing=False):
     return pytest.mark.xfail(
         not IS_CONTROL,
-        reason="a known issue in README.md",
+        reason="a known issue in docs/known-issues.md",
         raises=ViolationError,
         strict=not depends_on_timing,
     )

@@ -1,7 +1,7 @@
 """Keeps the frame logs of gateways with new assumptions current, through streams that stay open.
 
 A read of a whole log takes many seconds, in which every uplink of another tenant's device counts as answered
-(journal/release-discounted-answers.md).
+(journal/bugs/release-discounted-answers.md).
 """
 
 import asyncio

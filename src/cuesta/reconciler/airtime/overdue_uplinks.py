@@ -1,7 +1,7 @@
 """Finds the devices whose uplinks may have been answered although their webhooks reached no node.
 
 The next webhook of such a device can be minutes away, and fragments must not take that airtime meanwhile
-(journal/answers-without-webhooks.md).
+(journal/bugs/answers-without-webhooks.md).
 """
 
 from itertools import islice

@@ -1,7 +1,8 @@
 """Advances a restored database's counters beyond every value that was issued since its backup.
 
 An earlier restore can have left versions above the ceiling. Its `version_offset` bounds them, so it is also
-recorded outside the database: beside the backup file, or in the archive (journal/lost-restored-database.md).
+recorded outside the database: beside the backup file, or in the archive. See
+journal/bugs/lost-restored-database.md.
 """
 
 from datetime import datetime, timedelta

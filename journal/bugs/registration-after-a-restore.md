@@ -7,7 +7,7 @@ the operator repeated that after the restore, the collar left the herd's real pa
 held before. A collar that was registered after the restore was never awaited.
 
 **Fix.** While its due move is from the backup, a collar that enters service gets it only once its reports show no lost version, like the
-herd's [other collars](collars-after-a-restore.md). Limiting this to the collars that `after-restore` lists would have missed every restore
+herd's [other collars](../collars-after-a-restore.md). Limiting this to the collars that `after-restore` lists would have missed every restore
 into an empty database.
 
 **Cost.** In such a herd, a new collar gets its first fence only after it has reported its active and its stored version. A second-hand

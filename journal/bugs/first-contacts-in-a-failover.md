@@ -17,7 +17,7 @@ are heard for the first time.
 
 These still get nothing until the database returns. A node without the database cannot know that no other node is saving a change, whose
 warnings would assume that the collar holds no fence. The only alternative is to assume that every unheard collar may hold each fence,
-which marks every ranch before its collars are fitted ([fence-graphs.md](fence-graphs.md#the-first-contact)). The takeover test has its
+which marks every ranch before its collars are fitted ([fence-graphs.md](../fence-graphs.md#the-first-contact)). The takeover test has its
 earlier workload again, as an expected failure.
 
 A lease was considered too: deliver once the ranch's [watermark](reports-lost-in-an-outage.md) is overdue, and let the warnings assume

@@ -1,6 +1,6 @@
 # A primary that resumed from a snapshot after a failover never rejoined
 
-A developer found this while checking whether a [rolled-back primary](memory-snapshots.md) can keep diverged data. The standbys had
+A developer found this while checking whether a [rolled-back primary](../memory-snapshots.md) can keep diverged data. The standbys had
 already replaced it, so its guard made no comparison. It wrote a little WAL of its own before Patroni demoted it, and then logged
 `record with incorrect prev-link` twice a second. It never became synchronous, so it served nothing, but the cluster had lost a copy.
 

@@ -26,4 +26,4 @@ slow every rollout, and at SF12 a tenth of it releases one collar an hour.
 
 **Tests.** `test_the_frame_log_frees_the_airtime_that_the_statistics_do_not`, and `tests/integrations/test_frame_logs.py`.
 
-A release [no longer waits](assumed-airtime.md) on such a gateway, and `check` fails for it.
+A release [no longer waits](../assumed-airtime.md) on such a gateway, and `check` fails for it.

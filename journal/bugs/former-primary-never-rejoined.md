@@ -4,7 +4,7 @@
 
 ## Cause
 
-During its demotion, the [replication guard](memory-snapshots.md) took a standby's WAL for evidence of a rollback. The guard reads a standby's timeline before its
+During its demotion, the [replication guard](../memory-snapshots.md) took a standby's WAL for evidence of a rollback. The guard reads a standby's timeline before its
 position, so a promotion in between would explain that; it was not reproduced. Its marker kept the refusing
 rules through the restart, and only a new copy of the data removed it. No copy was requested, because the lease was already lost. The rules also refused the
 connection by which Patroni reads its own timeline, so it never rewound.

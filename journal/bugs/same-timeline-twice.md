@@ -4,7 +4,7 @@ An independent tester let one machine be promoted while both others were down, c
 returned, a standby's restart gave it the lease, and 23 of 100 saved edits were lost. In other runs it never rejoined.
 
 **Cause.** No survivor had that machine's history file, so the resumption took the same timeline again. Patroni rewinds nothing on an
-equal timeline, and the [replication guard](memory-snapshots.md) took the longer, foreign WAL for evidence of a rollback.
+equal timeline, and the [replication guard](../memory-snapshots.md) took the longer, foreign WAL for evidence of a rollback.
 
 **Fix.** If the last leader is absent, the resumption skips ten timelines with empty history files, as a restore does. The returning
 machine is then rewound, and the archive's segments keep distinct names. Comparing history files at its start was rejected, because both

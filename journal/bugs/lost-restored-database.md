@@ -29,7 +29,7 @@ every 8 s instead of every 4 s.
 The case remains where the record is lost with the database, as when a new copy of a backup file is restored on a new machine without
 an archive. Both restores then have the same inputs apart from the time, so the first row of the table applies. The same holds after 24
 lost databases in a row, where the lead is capped so that a scheduled drill cannot exhaust the versions. The
-[collars' reports](versions-after-restore.md#a-second-restore-within-the-burst) repair both.
+[collars' reports](../versions-after-restore.md#a-second-restore-within-the-burst) repair both.
 
 ## Tests
 

@@ -8,7 +8,7 @@
 | Its animal counts as unfenced only once a position arrives. | Remains | A contained collar without a fix sends the same report. The proof has the `unfenced` period from the first one. |
 | After a restore, a position relative to a lost fence changes only with a full report. | Remains | The origin of its offset is lost. |
 | A return can succeed before it is committed. | Gone | See [the fix](return-lost-after-takeover.md). |
-| An escape can raise a further event. | Narrower | Only with `is_uncertain`, which the property test checks. [Pairs of histories](undecidable-order.md#what-remains) show why it remains. |
+| An escape can raise a further event. | Narrower | Only with `is_uncertain`, which the property test checks. [Pairs of histories](../undecidable-order.md#what-remains) show why it remains. |
 | A counter reset can be invisible. | Narrower | A restore no longer causes it. A crash does only if the lost uplink had an ordinary timestamp. |
 | A return shows "a few reports later". | Narrower | One report later, or 18 minutes without downlinks. |
 | Any escape may have ended earlier, or contain a return. | Gone | That now needs `is_uncertain`. |

@@ -2,7 +2,7 @@
 
 ## Symptom
 
-An independent tester found two regressions of [charging the worst case](uncharged-frames.md). Behind The Things Stack
+An independent tester found two regressions of [charging the worst case](../uncharged-frames.md). Behind The Things Stack
 without its own enforcement, twelve joins blocked a release on three almost idle gateways. Behind ChirpStack, a restart
 after 33 s of failed counter reads did the same.
 
@@ -29,4 +29,4 @@ If more than that was really sent, the gateway can exceed its duty cycle.
 `test_tts_worst_case_charges_block_release.py`, `test_restart_keeps_assumed_answers.py` and
 `test_chirpstack_restart_erases_unread_answers.py` in `tests/reproductions`.
 
-[A durable class of assumed charges](assumed-airtime.md) has since replaced both measures.
+[A durable class of assumed charges](../assumed-airtime.md) has since replaced both measures.

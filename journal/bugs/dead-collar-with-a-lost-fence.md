@@ -3,7 +3,7 @@
 An independent tester let a collar report a version that a restore had lost, and then silenced it. Two hours later every cancellation
 in its herd still got 409 `unknown_version`. If the backup had the collar in a pen, not even an edit of the herd ended that.
 
-The [30-minute limit](collars-after-a-restore.md) covered only collars that had never reported. It now also covers one that is silent.
+The [30-minute limit](../collars-after-a-restore.md) covered only collars that had never reported. It now also covers one that is silent.
 No protection is lost: the reissue is withheld from such a collar, which keeps its fence if it returns, and then blocks again.
 
 `cuesta after-restore` had the same mistake, and exited with status 1 for ever. It still lists the collar, but no longer waits for it.
