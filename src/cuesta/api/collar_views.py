@@ -42,13 +42,24 @@ def convert_collar(collar: collar_states.Collar) -> Collar:
             "containment": containment,
             "gateway_id": collar.gateway_id,
             "battery_percent": collar.battery_percent,
-            "protocol": None if collar.seen_at is None else 2 if collar.capabilities else 1,
+            "protocol": _get_protocol(collar),
+            "firmware_version": _format_firmware_version(collar.firmware_version),
             "handover": _HANDOVER_NAMES[collar.handover or 0],
             "flags": flags,
             "retired_at": collar.retired_at,
             **_describe_contact(collar, is_waiting=status not in ("unassigned", "synced")),
         }
     )
+
+
+def _get_protocol(collar: collar_states.Collar) -> int | None:
+    if collar.seen_at is None:
+        return None
+    return 3 if collar.is_authenticated else 2 if collar.capabilities else 1
+
+
+def _format_firmware_version(value: int | None) -> str | None:
+    return None if value is None else ".".join(map(str, value.to_bytes(3)))
 
 
 def convert_collar_progress(entry: progress.CollarProgress) -> CollarProgress:

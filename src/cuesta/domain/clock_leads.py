@@ -44,6 +44,7 @@ class ClockLead(NamedTuple):
             reported_at=self.correct_time(report.reported_at, now),
             arrived_at=self.correct_time(report.arrived_at, now),
             returns_known_since=self.correct_time(report.returns_known_since, now),
+            previous_reported_at=self.correct_time(report.previous_reported_at, now),
         )
 
 

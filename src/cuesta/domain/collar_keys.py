@@ -1,6 +1,38 @@
-"""Which collar keys are acceptable, and who may change one."""
+"""Which collar keys are acceptable, who may change one, and the keys that replace others over the air."""
 
+import hmac
+from dataclasses import dataclass, field
 from typing import NamedTuple
+
+from cuesta.protocol.tags import KEY_BYTES
+from cuesta.protocol.v3.signatures import SigningKey, derive_signing_key, get_public_key_id
+
+# A restore can have lost this many rotations of a key without cutting a collar off.
+MAX_LOST_ROTATION_COUNT = 3
+
+
+@dataclass(slots=True)
+class Keyring:
+    """Derives each new key from the fleet key, so that no restore can lose one."""
+
+    fleet_key: bytes = field(repr=False)
+    signing_generation: int = 0
+
+    @property
+    def signing_key(self) -> SigningKey:
+        return derive_signing_key(self.fleet_key, self.signing_generation)
+
+    def get_public_key_id(self, generation_offset: int = 0) -> int:
+        generation = self.signing_generation + generation_offset
+        return get_public_key_id(derive_signing_key(self.fleet_key, generation).public_key)
+
+    def list_next_keys(self, dev_eui: str, key: bytes) -> list[bytes]:
+        """Return the keys that successive rotations give to the collar that has `key`."""
+        keys = [key]
+        for _ in range(MAX_LOST_ROTATION_COUNT):
+            message = b"cuesta next collar key" + bytes.fromhex(dev_eui) + keys[-1]
+            keys.append(hmac.digest(self.fleet_key, message, "sha256")[:KEY_BYTES])
+        return keys[1:]
 
 
 class KeyConsent(NamedTuple):

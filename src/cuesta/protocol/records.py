@@ -60,6 +60,7 @@ class CollarRecord(Struct, frozen=True, gc=False):
     confirmed_predecessors: tuple[tuple[Fence, int], ...] = ()
     # Higher versions are from after the latest restore, so no report that it has lost can name them.
     version_floor: int = MAX_VERSION
+    is_key_rotation_pending: bool = False  # The collar is to be sent the key that follows `key`.
 
     @property
     def last_version(self) -> int:
@@ -76,6 +77,18 @@ class ReceiptClaim(Struct, frozen=True, gc=False):
     tag: bytes
     received_at: float
     gateway_ids: tuple[str, ...]
+    has_new_key: bool = False  # The collar uses a key that follows the stored one.
+    may_show_rollback: bool = (
+        False  # The receipt is from a report of protocol 1 or 2, after one of protocol 3.
+    )
+
+
+class KeyChange(Struct, frozen=True, gc=False):
+    """A report has shown that the collar has replaced `former_key`."""
+
+    dev_eui: str
+    former_key: bytes
+    key: bytes
 
 
 class ClaimResult(Enum):
@@ -95,6 +108,9 @@ class StorageLoss(Struct, frozen=True, gc=False):
     # This is false if `confirmed_version` is 0 or its loss is known, and the collar ignores its assigned
     # versions.
     is_new: bool = True
+    is_proven: bool = (
+        True  # If false, the plan is only reissued, so that a rolled-back collar sends a receipt.
+    )
 
 
 class Condition(Enum):
@@ -143,6 +159,13 @@ class ContainmentReport(Struct, frozen=True, gc=False, array_like=True):
     has_slow_clock: bool = False  # The server's clock is proven to be slow, probably by the timestamp's age.
     # The owner has accepted this many directly preceding counters, including reports without a containment.
     preceding_report_count: int = 0
+    # In protocol 3: the report counter, plus 2**32 for each earlier key of the collar
+    report_number: int | None = None
+    escape_count: int = 0
+    # If not 0, this entry stands for an unreported escape that began this many changes before `escape_count`.
+    change_lag: int = 0
+    previous_report_number: int = 0  # With `change_lag`: the last report that was known to precede the escape
+    previous_reported_at: float = 0.0
 
     @property
     def is_escaped(self) -> bool:
@@ -153,6 +176,25 @@ class ContainmentReport(Struct, frozen=True, gc=False, array_like=True):
         """Return whether the animal is contained, or a farmer has removed its fence."""
         is_removed = self.containment is Containment.NO_FENCE and self.version > 0
         return is_removed or self.containment is Containment.CONTAINED
+
+
+class CollarDetails(Struct, frozen=True, gc=False, array_like=True):
+    """What only protocol 3 reports. None means unknown: keep the earlier value."""
+
+    firmware_version: int | None = None  # Major, minor and patch version, 8 bits each
+    cue_count: int | None = None
+    pulse_count: int | None = None
+    is_pulse_limit_reached: bool | None = None
+    is_motionless: bool | None = None
+    public_key_id: int | None = None
+
+
+class Rejection(Struct, frozen=True, gc=False):
+    """A collar that is overdue since `contact_at` has uplinks, but none of them is authentic."""
+
+    dev_eui: str
+    condition: Condition
+    contact_at: float
 
 
 class Contact(Struct, frozen=True, gc=False):
@@ -187,3 +229,5 @@ class Contact(Struct, frozen=True, gc=False):
     uplink_fingerprint: bytes | None = None  # This part of `uplink_order` identifies the latest uplink.
     stored_reported_at: float | None = None  # The collar had `reported_stored_version` at this time or later.
     position_sent_at: float | None = None  # This precedes `position_at` if that webhook was delayed.
+    report_number: int | None = None  # That of the collar's latest authentic report, even before a rollback
+    details: CollarDetails | None = None  # Present exactly if the collar runs protocol 3

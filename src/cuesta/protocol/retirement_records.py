@@ -12,5 +12,5 @@ class Retirement(Struct, frozen=True, gc=False):
     ranch_id: str
     retired_at: float
     pruned_until: float  # A report from before this time cannot be told from a duplicate.
-    record: CollarRecord  # It has no key, and only the fence of the reported version.
+    record: CollarRecord  # It has only the fence of the reported version.
     position: Point | None  # This is from the collar's latest contact.

@@ -12,16 +12,29 @@ from math import inf
 from msgspec import Struct, structs
 
 from cuesta.delivery_states import WaitingReason
+from cuesta.domain.collar_keys import Keyring
 from cuesta.domain.timestamps import convert_timestamp
-from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, FailureKind, NetworkEvent, Uplink
+from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, FailureKind, NetworkEvent, Reception, Uplink
 from cuesta.protocol.fence import Assignment
-from cuesta.protocol.fragment import PORT
-from cuesta.protocol.records import ClaimResult, CollarRecord, Contact, ReceiptClaim, StorageLoss
-from cuesta.protocol.report import Report
+from cuesta.protocol.records import (
+    ClaimResult,
+    CollarRecord,
+    Contact,
+    KeyChange,
+    ReceiptClaim,
+    Rejection,
+    StorageLoss,
+)
+from cuesta.protocol.v3.report import REPORT_PORT
 from cuesta.reconciler.airtime.gateways import GatewayLoad, GatewayTable, RanchGateways
 from cuesta.reconciler.airtime.other_downlinks import OtherDownlinks
 from cuesta.reconciler.airtime.overdue_uplinks import MAX_UNREAD_AGE_S
-from cuesta.reconciler.collars.challenges import build_liveness_challenge, detect_storage_loss
+from cuesta.reconciler.collars.challenges import (
+    build_liveness_challenge,
+    detect_storage_loss,
+    request_rollback_evidence,
+)
+from cuesta.reconciler.collars.commands import choose_command_payload, record_command
 from cuesta.reconciler.collars.state import CollarState, merge_receptions
 from cuesta.reconciler.collars.unsaved_contacts import UnsavedContacts
 from cuesta.reconciler.collars.unverified_versions import UnverifiedVersions
@@ -37,8 +50,8 @@ from cuesta.reconciler.scheduling.dispatcher import Dispatcher
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.trace import DeliveryTrace, UplinkLog, build_trace
 from cuesta.reconciler.transfers.delivery import Delivery
-from cuesta.reports.reading import read_report
-from cuesta.reports.trackers import load_tracker
+from cuesta.reports.trackers import load_tracker, read_uplink
+from cuesta.reports.tracking import Novelty, Reading
 
 
 class Commands(Struct, frozen=True, gc=False):
@@ -50,12 +63,20 @@ class Commands(Struct, frozen=True, gc=False):
     escape_contact: Contact | None = None
     # This is the DevEUI and the digest of an inside report. Read whether an escape is in progress.
     possible_return: tuple[str, int] | None = None
+    key_change: KeyChange | None = None
+    rejection: Rejection | None = None  # The webhook need not wait for this write.
 
 
 class RanchReconciler:
     """Ranches whose `gateways` have the same table are scheduled together."""
 
-    def __init__(self, settings: DeliverySettings, gateways: RanchGateways | None = None) -> None:
+    def __init__(
+        self,
+        settings: DeliverySettings,
+        gateways: RanchGateways | None = None,
+        keyring: Keyring | None = None,
+    ) -> None:
+        self.keyring = keyring or Keyring(b"")
         if gateways is None:
             gateways = RanchGateways(GatewayTable(settings))
         self._collars: dict[str, CollarState] = {}
@@ -101,7 +122,7 @@ class RanchReconciler:
         is_new = collar is None
         if collar is None:
             collar = self._collars[record.dev_eui] = CollarState(
-                record, self.owned_since, load_tracker(record)
+                record, self.owned_since, load_tracker(record), self.keyring
             )
         # A new key changes the checksum, and ends the backoff of a key mismatch.
         if record.key != collar.record.key:
@@ -149,10 +170,21 @@ class RanchReconciler:
     def resolve_claim(self, claim: ReceiptClaim, result: ClaimResult) -> None:
         if collar := self._collars.get(claim.dev_eui):
             collar.settle_claim(claim, result)
+            if collar.is_protocol_3 and collar.contact_at < collar.last_seen_at:  # The receipt was untagged.
+                self._dispatcher.update_target(collar)
+
+    def resolve_key_change(self, change: KeyChange) -> None:
+        if (collar := self._collars.get(change.dev_eui)) and collar.key_change == change:
+            collar.key_change = None
+
+    def resolve_rejection(self, rejection: Rejection) -> None:
+        if (collar := self._collars.get(rejection.dev_eui)) and collar.contact_at == rejection.contact_at:
+            collar.saved_rejection = rejection.condition
 
     def resolve_storage_loss(self, loss: StorageLoss) -> None:
         if collar := self._collars.get(loss.dev_eui):
-            collar.settled_loss_version = loss.confirmed_version
+            if loss.is_proven or collar.lacks_fences(collar.active):
+                collar.settled_loss_version = loss.confirmed_version
             if not loss.is_new:
                 collar.reissued_at = loss.received_at
 
@@ -190,8 +222,10 @@ class RanchReconciler:
         return collar is not None and not collar.record.last_seen_at
 
     def find_first_contact(self, dev_eui: str) -> Contact | None:
-        """Return the collar's latest contact, if `awaits_first_contact`."""
-        return self._build_contact(self._collars[dev_eui]) if self.awaits_first_contact(dev_eui) else None
+        """Return the collar's latest contact, if it has one and `awaits_first_contact`."""
+        if self.awaits_first_contact(dev_eui) and (collar := self._collars[dev_eui]).contact_at:
+            return self._build_contact(collar)
+        return None
 
     def resolve_first_contact(self, contact: Contact) -> None:
         if collar := self._collars.get(contact.dev_eui):
@@ -240,37 +274,35 @@ class RanchReconciler:
         )
 
     def _handle_uplink(self, collar: CollarState, uplink: Uplink, now: float) -> Commands | None:
-        report = read_report(uplink)
-        received_at = convert_timestamp(uplink.received_at, now)
         collar.plan_time = max(collar.plan_time, now)
-        transfer = storage_loss = None
-        if collar.tracker.is_latest(uplink):
+        reading = read_uplink(collar, uplink, now)
+        report, received_at = reading.report, convert_timestamp(uplink.received_at, now)
+        claims = collar.list_claims(uplink, report, received_at) if report else []
+        transfer = storage_loss = rejection = None
+        if reading.novelty is Novelty.COPY:
             collar.merge_copy(uplink)
             self._dispatcher.answers.record_copy(collar)
             if self.other_downlinks:
                 self.other_downlinks.record_copy(uplink, collar.receptions)
-        elif acceptance := collar.tracker.accept_uplink(collar, uplink, report, now):
-            frame_gap, credible_report = acceptance
-            previous_seen_at = collar.last_seen_at
-            self._apply_new_uplink(collar, uplink, credible_report, now, frame_gap)
-            delivery = self._dispatcher.backlog.by_collar.get(uplink.dev_eui)
-            self.contacts.add_contact(collar, delivery.condition if delivery else None, previous_seen_at)
-            self._record_answer(collar, uplink, frame_gap, previous_seen_at)
+        elif reading.novelty is not Novelty.EARLIER:
+            self._apply_new_uplink(collar, uplink, reading, now, has_claims=bool(claims))
             transfer = collar.reported_transfer
-        if report is None:
-            return None
-        claims = collar.list_claims(uplink, report, received_at)
-        if transfer := report.progress.transfer if report.progress else transfer:
+        if report and (transfer := report.progress.transfer if report.progress else transfer):
             delivery = self._dispatcher.backlog.by_collar.get(uplink.dev_eui)
             is_ignoring = delivery is not None and delivery.is_ignored
             storage_loss = detect_storage_loss(collar, is_ignoring, transfer, report, received_at)
-        contact = None
-        if collar.observation.unsaved_reports:
+        if reading.novelty is Novelty.UNVERIFIED:
+            storage_loss = storage_loss or request_rollback_evidence(collar, received_at)
+            rejection = collar.find_unsaved_rejection(now)
+        contact = possible_return = None
+        if report and collar.observation.unsaved_reports:
             contact = self._build_contact(collar)
             self.contacts.add_urgent_contact(collar)  # The periodic write repeats a commit that has failed.
-        elif (digest := collar.tracker.unchecked_return) is not None:
-            return Commands(claims, storage_loss, possible_return=(uplink.dev_eui, digest))
-        return Commands(claims, storage_loss, contact) if claims or storage_loss or contact else None
+        elif report and (digest := collar.tracker.unchecked_return) is not None:
+            possible_return = uplink.dev_eui, digest
+        if claims or storage_loss or contact or possible_return or rejection or collar.key_change:
+            return Commands(claims, storage_loss, contact, possible_return, collar.key_change, rejection)
+        return None
 
     def _record_answer(
         self, collar: CollarState, uplink: Uplink, frame_gap: int, previous_seen_at: float
@@ -288,22 +320,52 @@ class RanchReconciler:
             self.other_downlinks.record_uplink(uplink, collar.uplink_at, missed_count, reservation)
 
     def _apply_new_uplink(
-        self, collar: CollarState, uplink: Uplink, report: Report | None, now: float, frame_gap: int
+        self, collar: CollarState, uplink: Uplink, reading: Reading, now: float, has_claims: bool
     ) -> None:
-        received_at = convert_timestamp(uplink.received_at, now)
+        previous_seen_at, previous_contact_at = collar.last_seen_at, collar.contact_at
         previous_timestamp, previous_receptions = collar.uplink_timestamp, collar.receptions
-        if not frame_gap:
-            collar.stored = collar.reported_transfer = None  # Sequences of frame counters have no order.
-        collar.apply_uplink(uplink, report, received_at)
+        report, frame_gap, is_contact = (
+            reading.credible_report,
+            reading.frame_gap,
+            reading.novelty is Novelty.LATEST,
+        )
+        collar.apply_uplink(uplink, reading, convert_timestamp(uplink.received_at, now))
         self._dispatcher.record_uplink(collar, uplink, frame_gap, uplink.received_at - previous_timestamp)
         self.link_survey.record_uplink(collar, frame_gap)
         self._uplink_log.record_uplink(collar)
-        collar.is_malformed = report is None and uplink.port == PORT
-        if report is None:
-            return
-        self.unverified_versions.record_report(collar, report)
-        # The position decides on a handover.
-        collar.tracker.observe_report(collar, uplink, report, now, frame_gap)
+        if report and is_contact:
+            self.unverified_versions.record_report(collar, report)
+            collar.tracker.observe_report(collar, uplink, reading, now)  # The position decides on a handover.
+        # What the collar needs after an untagged receipt is known only once that is verified.
+        if report and (is_contact or not (has_claims and collar.is_protocol_3)):
+            self._answer_report(collar, uplink, now, previous_timestamp, previous_receptions)
+        elif uplink.port == REPORT_PORT and not report:
+            self._offer_command(collar, uplink, now, may_skip_delivery=True)
+        if is_contact:
+            delivery = self._dispatcher.backlog.by_collar.get(uplink.dev_eui)
+            self.contacts.add_contact(collar, delivery.condition if delivery else None, previous_contact_at)
+        self._record_answer(collar, uplink, frame_gap, previous_seen_at)
+
+    def _offer_command(
+        self, collar: CollarState, uplink: Uplink, now: float, may_skip_delivery: bool
+    ) -> bool:
+        """Return whether a command answers the new `uplink`."""
+        payload = choose_command_payload(collar, now)
+        if payload and self._dispatcher.offer_idle_payload(
+            collar, uplink, payload, may_skip_delivery=may_skip_delivery
+        ):
+            record_command(collar, now)
+            return True
+        return False
+
+    def _answer_report(
+        self,
+        collar: CollarState,
+        uplink: Uplink,
+        now: float,
+        previous_timestamp: float,
+        previous_receptions: tuple[Reception, ...],
+    ) -> None:
         has_groups = collar.capabilities.groups
         setup = self.groups.apply_report(collar, uplink.queue_address, now) if has_groups else None
         delivery = self._dispatcher.update_delivery(collar, previous_timestamp)
@@ -311,6 +373,10 @@ class RanchReconciler:
             is_urgent = collar.record.is_escaped
             if self._dispatcher.offer_idle_payload(collar, uplink, challenge, is_urgent=is_urgent):
                 return
+        elif collar.is_protocol_3 and self._offer_command(
+            collar, uplink, now, may_skip_delivery=not delivery
+        ):
+            return
         elif setup and self._dispatcher.offer_idle_payload(collar, uplink, setup):
             self.groups.record_setup(uplink.dev_eui, now)
         if delivery is None:

@@ -65,7 +65,7 @@ class UplinkLog:
             signal = indices.setdefault(best.gateway_id, len(indices)), best.rssi_dbm, best.snr_db
         record = _UPLINK_RECORD.pack(
             collar.uplink_at,
-            collar.tracker.order.frame_counter,
+            collar.frame_counter,
             collar.spreading_factor,
             collar.is_webhook_late,
             len(collar.receptions),

@@ -11,7 +11,11 @@ from cuesta.protocol.fragment import PORT
 from cuesta.protocol.records import Arrival, ContainmentReport, ReceiptClaim
 from cuesta.protocol.report import ActiveSection, Receipt, Report, decode_report
 from cuesta.protocol.tags import ReceiptKind
+from cuesta.protocol.v3 import report_codec
+from cuesta.protocol.v3.report import REPORT_PORT
+from cuesta.reports.authenticated.sections import convert_report
 
+FINGERPRINT_BYTES = 4
 # The gateways' copies of an uplink arrive within milliseconds of each other.
 _decode_report = lru_cache(maxsize=256)(decode_report)
 
@@ -21,6 +25,22 @@ def read_report(uplink: Uplink) -> Report | None:
         return _decode_report(uplink.payload) if uplink.port == PORT else None
     except DecodeError:
         return None
+
+
+def peek_report(uplink: Uplink) -> Report | None:
+    """Return a report of any protocol without its key. In protocol 3, nothing of it is verified."""
+    if uplink.port != REPORT_PORT:
+        return read_report(uplink)
+    try:
+        return convert_report(report_codec.decode_report(uplink.payload))
+    except DecodeError:
+        return None
+
+
+def compute_fingerprint(uplink: Uplink) -> bytes:
+    """Return a value that is equal for all copies and duplicates of `uplink`."""
+    session = crc32(uplink.session_id.encode())
+    return crc32(uplink.payload, session ^ uplink.frame_counter).to_bytes(FINGERPRINT_BYTES)
 
 
 def list_receipts(
@@ -42,11 +62,12 @@ def list_receipts(
 
 
 def build_claims(
-    uplink: Uplink, receipts: Iterable[tuple[ReceiptKind, Receipt]], received_at: float
+    uplink: Uplink, receipts: Iterable[tuple[ReceiptKind, Receipt]], received_at: float, **flags: bool
 ) -> list[ReceiptClaim]:
+    """`flags` are the optional fields of `ReceiptClaim`."""
     gateway_ids = tuple(reception.gateway_id for reception in uplink.receptions)
     return [
-        ReceiptClaim(uplink.dev_eui, kind, receipt.version, receipt.tag, received_at, gateway_ids)
+        ReceiptClaim(uplink.dev_eui, kind, receipt.version, receipt.tag, received_at, gateway_ids, **flags)
         for kind, receipt in receipts
     ]
 

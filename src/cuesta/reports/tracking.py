@@ -1,23 +1,45 @@
 """The interface between a ranch's owner and the rules by which one protocol's reports are ordered."""
 
+from enum import Enum, auto
 from typing import Protocol
 
 from msgspec import Struct, field
 
+from cuesta.domain.collar_keys import Keyring
 from cuesta.lorawan.events import Uplink
+from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.fence import Fence
 from cuesta.protocol.fragment import Transfer
-from cuesta.protocol.records import CollarRecord, ContainmentReport
-from cuesta.protocol.report import ActiveSection, Report
+from cuesta.protocol.records import CollarRecord, ContainmentReport, KeyChange
+from cuesta.protocol.report import ActiveSection, Receipt, Report
+from cuesta.protocol.v3.report import GroupProgress, Protocol3Report
 from cuesta.reports.observations import Observation
+
+
+class Novelty(Enum):
+    COPY = auto()  # Another copy of the latest new uplink
+    EARLIER = auto()  # Only its receipts and its entry in the log count.
+    LATEST = auto()  # It is the collar's contact.
+    UNVERIFIED = auto()  # It seems new and can be answered, but it changes no status.
+
+
+class Reading(Struct, gc=False):
+    novelty: Novelty
+    report: Report | None  # Its receipts count, whatever the novelty.
+    frame_gap: int = 0  # The increase of the frame counter, or 0 after a rejoin or a reset
+    credible_report: Report | None = None  # The part of a new uplink's report that guides the delivery
+    source: Protocol3Report | None = None  # The authentic form of the latest report
 
 
 class StoredOrder(Protocol):
     """The part of a tracker that is stored with each contact."""
 
-    frame_counter: int  # The counter of the latest accepted uplink
+    report_number: int | None  # That of the latest report of protocol 3
     queue_address: str  # Set while a fragment may be queued, so that the next owner can remove it
-    escaped_at: float  # The latest arrival time of an escaped report that needs a challenge to end
+
+    @property
+    def escaped_at(self) -> float:
+        """Return the latest arrival time of an escaped report whose return can need a challenge."""
 
     @property
     def latest_fingerprint(self) -> bytes | None:
@@ -40,22 +62,11 @@ class ReportTracker(Protocol):
     def update_record(self, collar: "ObservedCollar") -> None:
         """Call after `collar.record` has changed."""
 
-    def is_latest(self, uplink: Uplink) -> bool:
-        """Return whether `uplink` is a copy or a duplicate of the latest accepted one."""
+    def read_uplink(self, collar: "ObservedCollar", uplink: Uplink, now: float) -> Reading:
+        """Order `uplink`. If the log needs an earlier report, add it to the observation's unsaved ones."""
 
-    def accept_uplink(
-        self, collar: "ObservedCollar", uplink: Uplink, report: Report | None, now: float
-    ) -> tuple[int, Report | None] | None:
-        """Return the frame gap and the credible part of `report`, or None unless `uplink` is the latest.
-
-        The gap is 0 if the number of uplinks since the previous one is unknown. An earlier report is added to
-        `collar.observation.unsaved_reports` if the log needs it.
-        """
-
-    def observe_report(
-        self, collar: "ObservedCollar", uplink: Uplink, report: Report, now: float, frame_gap: int
-    ) -> None:
-        """Apply the result of `accept_uplink` to `collar.observation`."""
+    def observe_report(self, collar: "ObservedCollar", uplink: Uplink, reading: Reading, now: float) -> None:
+        """Apply the latest report to `collar.observation`, after the rest of `collar` reflects it."""
 
     def needs_return_challenge(self, collar: "ObservedCollar") -> bool:
         """Return whether only a challenge can prove that the latest report ends the escape in progress."""
@@ -73,7 +84,15 @@ class ObservedCollar(Struct, gc=False):
     record: CollarRecord
     owned_since: float
     tracker: ReportTracker
-    last_seen_at: float = 0.0  # Never decreases
+    keyring: Keyring
+    last_seen_at: float = 0.0  # The time of the latest new uplink. It never decreases.
+    contact_at: float = 0.0  # The same, without the unverified uplinks
+    # Tracks the uplinks of protocol 3, until the first authentic one makes it the `tracker`
+    upgrade_tracker: ReportTracker | None = None
+    key_change: KeyChange | None = None  # `record` has this new key, but the database may not.
+    announced_capabilities: Capabilities | None = None
+    stored: Receipt | None = None
+    group_progress: GroupProgress | None = None
     uplink_timestamp: float = 0.0  # The time of the latest accepted uplink on the network server's clock
     active: ActiveSection | None = None
     reported_transfer: Transfer | None = None  # From the latest report that had a progress section

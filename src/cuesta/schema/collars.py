@@ -140,7 +140,10 @@ class Collar(CollarContact):
     containment: Literal["no_fence", "not_entered", "contained", "escaped"] | None
     gateway_id: str | None = Field(description="The gateway with the strongest signal in the last uplink.")
     battery_percent: int | None
-    protocol: Literal[1, 2] | None = Field(default=None, description="Null until the collar is heard.")
+    protocol: Literal[1, 2, 3] | None = Field(default=None, description="Null until the collar is heard.")
+    firmware_version: str | None = Field(
+        default=None, description="MAJOR.MINOR.PATCH. Only protocol 3 reports it.", examples=["3.0.0"]
+    )
     handover: Literal["none", "open", "straggling"] = Field(
         default="none", description="Whether one earlier fence is still open for the animal, or several are."
     )

@@ -10,6 +10,7 @@ from math import inf
 
 from msgspec import structs
 
+from cuesta.domain.collar_keys import Keyring
 from cuesta.domain.openings import has_walkable_opening
 from cuesta.integrations.chirpstack import webhook as chirpstack_webhook
 from cuesta.integrations.chirpstack.queue_items import get_item_id
@@ -49,7 +50,8 @@ class CellRun:
         gateways = GatewayTable(settings)
         self.cell = Cell(scenario, layout, edits, _FLEET_KEY, EPOCH)
         self.reconcilers = {
-            ranch.ranch_id: RanchReconciler(settings, RanchGateways(gateways)) for ranch in layout.ranches
+            ranch.ranch_id: RanchReconciler(settings, RanchGateways(gateways), Keyring(_FLEET_KEY))
+            for ranch in layout.ranches
         }
         self._settings = settings
         self._random = create_stream(scenario.seed, "groups", layout.index)

@@ -5,14 +5,15 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 from cuesta.domain.clock import Clock
+from cuesta.domain.collar_keys import Keyring
 from cuesta.lorawan.events import NetworkEvent, Uplink
 from cuesta.node.commits.receipts import MIN_COMMIT_INTERVAL_S
 from cuesta.node.runtime.batching import Batcher
 from cuesta.node.webhooks.pending import build_store_error
 from cuesta.protocol.records import ContainmentReport, ReceiptClaim
 from cuesta.protocol.report import Report
-from cuesta.reports.reading import build_claims, list_receipts, read_report
-from cuesta.reports.trackers import observe_retired_report
+from cuesta.reports.reading import build_claims, list_receipts, peek_report
+from cuesta.reports.trackers import read_retired_uplink
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.storage.connection.database import Database
 from cuesta.storage.delivery.claims import record_claims
@@ -29,7 +30,7 @@ class LateReports:
 
     async def record_event(self, event: NetworkEvent) -> None:
         """Make the report in `event` durable, if its device is a retired collar."""
-        if not (isinstance(event, Uplink) and (report := read_report(event))):
+        if not (isinstance(event, Uplink) and (report := peek_report(event))):
             return
         if not (_get_active_version(report) or list_receipts(report)):
             return
@@ -46,15 +47,16 @@ class LateReports:
 
     async def _write_batch(self, batch: list[tuple[Uplink, Report]]) -> None:
         keys = [(uplink.dev_eui, _get_active_version(report)) for uplink, report in batch]
-        retirements = await fetch_retirements(self._database, set(keys))
+        retirements = await fetch_retirements(self._database, set(keys), self._fleet_key)
         claims: list[ReceiptClaim] = []
         reports: defaultdict[str, list[ContainmentReport]] = defaultdict(list)
-        for key, (uplink, report) in zip(keys, batch, strict=True):
+        for key, (uplink, _) in zip(keys, batch, strict=True):
             if (retirement := retirements.get(key)) is None:
                 continue
             now = self._clock.get_time(retirement.ranch_id)
-            claims += build_claims(uplink, list_receipts(report), now)
-            if entries := observe_retired_report(retirement, uplink, report, now):
+            report, entries = read_retired_uplink(retirement, Keyring(self._fleet_key), uplink, now)
+            claims += build_claims(uplink, list_receipts(report) if report else (), now)
+            if entries:
                 reports[uplink.dev_eui] += entries
         if claims:
             await record_claims(self._database, claims, self._fleet_key)

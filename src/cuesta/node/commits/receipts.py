@@ -1,4 +1,4 @@
-"""Commits receipts, storage losses and escapes. A reconciler learns of each only after it is durable."""
+"""Commits receipts, storage losses, escapes and keys. A reconciler learns of each once it is durable."""
 
 import asyncio
 from collections import defaultdict
@@ -12,17 +12,18 @@ from cuesta.node.observability.metrics import Metrics
 from cuesta.node.ranches.registry import LoadedRanch
 from cuesta.node.runtime.batching import Batcher
 from cuesta.node.runtime.ranch_batching import BATCH_LOCK_TIMEOUT_S, RanchBatcher
-from cuesta.protocol.records import ClaimResult, Contact, ReceiptClaim, StorageLoss
+from cuesta.protocol.records import ClaimResult, Contact, KeyChange, ReceiptClaim, Rejection, StorageLoss
 from cuesta.reconciler.ranch import Commands
 from cuesta.service.logs import ThrottledWarning, logger
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.storage.connection.database import Database
-from cuesta.storage.contacts.contacts import write_contacts
+from cuesta.storage.contacts.contacts import record_rejections, write_contacts
 from cuesta.storage.delivery.claims import record_claims
 from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.escapes.escapes import filter_escaped_collars
 from cuesta.storage.operations.foreign_versions import record_refused_receipts
 from cuesta.storage.operations.repairs import record_storage_loss
+from cuesta.storage.registration.key_rotations import record_key_changes
 
 # A transaction costs the node and the database as much as tens of claims.
 MIN_COMMIT_INTERVAL_S = 0.025
@@ -60,6 +61,8 @@ class Receipts:
         )
         self._escapes = RanchBatcher(self._commit_escapes, tasks, commit_interval_s)
         self._returns = Batcher(self._check_returns, tasks, commit_interval_s)
+        self._key_changes = RanchBatcher(self._commit_key_changes, tasks, commit_interval_s)
+        self._rejections = RanchBatcher(self._commit_rejections, tasks, commit_interval_s)
         self._refusal_warning = ThrottledWarning("receipt_refused")
 
     def start_commits(self, ranch: LoadedRanch, commands: Commands) -> list[asyncio.Future[Any]]:
@@ -77,6 +80,10 @@ class Receipts:
             commits.append(self._submit_escape(ranch, contact))
         if commands.possible_return:  # The key is unique, because a read in progress can precede the escape.
             commits.append(self._returns.submit(object(), (ranch, *commands.possible_return)))
+        if change := commands.key_change:
+            commits.append(self._key_changes.submit(ranch.ranch_id, change, (ranch, change)))
+        if rejection := commands.rejection:
+            self._rejections.submit(ranch.ranch_id, rejection, (ranch, rejection))
         return commits
 
     def _submit_escape(self, ranch: LoadedRanch, contact: Contact) -> asyncio.Future[bool | None]:
@@ -123,12 +130,29 @@ class Receipts:
                 )
         return results
 
+    async def _commit_key_changes(self, batch: list[tuple[LoadedRanch, KeyChange]]) -> Sequence[bool]:
+        for ranch in dict.fromkeys(ranch for ranch, _ in batch):
+            changes = [change for owner, change in batch if owner is ranch]
+            await record_key_changes(
+                self._database, ranch.ranch_id, changes, self._fleet_key, BATCH_LOCK_TIMEOUT_S
+            )
+            for change in changes:
+                ranch.reconciler.resolve_key_change(change)
+        return [True] * len(batch)
+
+    async def _commit_rejections(self, batch: list[tuple[LoadedRanch, Rejection]]) -> Sequence[bool]:
+        await record_rejections(self._database, [rejection for _, rejection in batch], BATCH_LOCK_TIMEOUT_S)
+        for ranch, rejection in batch:
+            ranch.reconciler.resolve_rejection(rejection)
+        return [True] * len(batch)
+
     async def _commit_losses(self, batch: list[tuple[LoadedRanch, StorageLoss]]) -> Sequence[bool]:
         try:
             for ranch, loss in batch:
                 await record_storage_loss(self._database, ranch.ranch_id, loss)
                 ranch.reconciler.resolve_storage_loss(loss)
-                logger.warning("collar_storage_lost", ranch_id=ranch.ranch_id, dev_eui=loss.dev_eui)
+                event = "collar_storage_lost" if loss.is_proven else "collar_rollback_suspected"
+                logger.warning(event, ranch_id=ranch.ranch_id, dev_eui=loss.dev_eui)
         except StoreUnavailableError:
             return ()
         return [True] * len(batch)

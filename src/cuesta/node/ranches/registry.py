@@ -22,6 +22,7 @@ from math import inf
 from msgspec import structs
 
 from cuesta.domain.clock import Clock
+from cuesta.domain.collar_keys import Keyring
 from cuesta.node.commits.contact_backlog import ContactBacklog
 from cuesta.node.membership.ownership import Ownership
 from cuesta.node.runtime.ranch_slots import RanchSlots
@@ -301,7 +302,9 @@ class Ranches:
         self.owned_counts = len(owned), sum(ranch.reconciler.collar_count for ranch in owned)
 
     def _create_reconciler(self, ranch_id: str) -> RanchReconciler:
-        return RanchReconciler(self._settings.delivery, self.gateways[ranch_id])
+        return RanchReconciler(
+            self._settings.delivery, self.gateways[ranch_id], Keyring(self._settings.fleet_key)
+        )
 
     def _get_or_add(self, ranch_id: str) -> LoadedRanch:
         ranch = self._ranches.get(ranch_id)
@@ -386,6 +389,7 @@ class Ranches:
             if ranch.is_active:
                 ranch.reconciler.owned_since = self._clock.get_time(ranch.ranch_id)
         ranch.revision = changes.revision
+        ranch.reconciler.keyring.signing_generation = changes.signing_generation
         ranch.reconciler.groups.update_groups(changes.groups)
         ranch.unapplied_records |= records
         for dev_eui in changes.removed_dev_euis:

@@ -17,6 +17,7 @@ from cuesta.reports.liveness import (
     has_proven_liveness,
     may_precede_restore,
 )
+from cuesta.reports.trackers import get_counter_order
 
 # This interval limits the versions that a collar consumes if no reissue helps it.
 MIN_REISSUE_INTERVAL_S = 6 * 3600.0
@@ -39,10 +40,30 @@ def detect_storage_loss(
     record = collar.record
     if not (collar.lacks_fences(report.active) and transfer == build_storage_challenge(record)):
         return None
+    is_proven = collar.is_protocol_3 or get_counter_order(collar) is None
     is_new = record.confirmed_version not in (0, collar.settled_loss_version)
     if is_new or (is_ignoring and received_at > collar.reissued_at + MIN_REISSUE_INTERVAL_S):
-        return StorageLoss(record.dev_eui, record.confirmed_version, received_at, record.last_version, is_new)
+        return StorageLoss(
+            record.dev_eui, record.confirmed_version, received_at, record.last_version, is_new, is_proven
+        )
     return None
+
+
+def request_rollback_evidence(collar: CollarState, received_at: float) -> StorageLoss | None:
+    """Give a collar that seems to be rolled back a new version, whose receipt no earlier report can have."""
+    record, order = collar.record, get_counter_order(collar)
+    if order is None or collar.is_protocol_3 or not record.last_version:
+        return None
+    if record.last_version > max(order.upgrade_version, record.confirmed_version, record.stored_version):
+        return None
+    return StorageLoss(
+        record.dev_eui,
+        record.confirmed_version,
+        received_at,
+        record.last_version,
+        is_new=False,
+        is_proven=False,
+    )
 
 
 def build_liveness_challenge(collar: CollarState, now: float) -> bytes | None:

@@ -9,8 +9,8 @@ from msgspec import structs
 from cuesta.lorawan.events import Reception, Uplink
 from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES, NO_CAPABILITIES, Capabilities
 from cuesta.protocol.fence import Assignment
-from cuesta.protocol.fragment import LOW_POWER_REPORT_COUNT, POWER_REDUCTION_DB, PollHint
-from cuesta.protocol.records import ClaimResult, CollarRecord, Condition, Contact, ReceiptClaim
+from cuesta.protocol.fragment import LOW_POWER_REPORT_COUNT, PORT, POWER_REDUCTION_DB, PollHint
+from cuesta.protocol.records import ClaimResult, CollarRecord, Condition, Contact, ReceiptClaim, Rejection
 from cuesta.protocol.report import (
     NO_TRANSFER,
     ActiveSection,
@@ -23,10 +23,13 @@ from cuesta.protocol.report import (
 )
 from cuesta.protocol.reporter import FULL_REPORT_INTERVAL_S
 from cuesta.protocol.tags import ReceiptKind
+from cuesta.protocol.v3.commands import MAX_COMMAND_COUNTER
+from cuesta.protocol.v3.report import REPORT_PORT
+from cuesta.reports.authenticated.tracker import is_overdue
 from cuesta.reports.observations import Observation
 from cuesta.reports.reading import build_claims, list_receipts
-from cuesta.reports.trackers import encode_order, load_tracker
-from cuesta.reports.tracking import ObservedCollar
+from cuesta.reports.trackers import encode_order, get_authenticated_tracker, get_counter_order, load_tracker
+from cuesta.reports.tracking import Novelty, ObservedCollar, Reading
 
 _MIN_CONTACT_INTERVAL_S = 1e-6  # The database keeps the contact with the highest time.
 _NO_COUNTERS = range(0)
@@ -40,6 +43,7 @@ _get_preference = attrgetter("rank", "signal_dbm")
 class CollarState(ObservedCollar, gc=False):
     plan_time: float = 0.0  # This is the highest reading of the backend's clock, which decides what is due.
     uplink_at: float = 0.0  # This is the time of the latest uplink that this node accepted.
+    frame_counter: int = 0
     uplink_interval_s: float = 0.0
     timestamp_age_s: float = 0.0  # The latest uplink arrived with this age, or with 0 if it was prompt.
     is_webhook_late: bool = False  # The latest webhook arrived after the receive windows had closed.
@@ -47,6 +51,7 @@ class CollarState(ObservedCollar, gc=False):
     # The reception that the server prefers is first. Unlike a list, a tuple of them is not tracked by the
     # garbage collector.
     receptions: tuple[Reception, ...] = ()
+    contact_reception: Reception | None = None  # The contact's first, while `receptions` are unverified
     has_separate_copies: bool = False  # The network server sends one webhook per gateway.
     # These are the uplinks that the latest hint tells to use less power.
     low_power_counters: range = _NO_COUNTERS
@@ -56,10 +61,9 @@ class CollarState(ObservedCollar, gc=False):
     # This counts the consecutive latest reports that lack the active section.
     reports_without_active: int = 0
     progress: TransferSection = NO_TRANSFER
-    stored: Receipt | None = None
     status: StatusSection | None = None  # This is None unless the collar has reported in protocol 2.
     is_status_outdated: bool = False  # A small report has shown another active version since `status`.
-    announced_capabilities: Capabilities | None = None
+    is_protocol_3: bool = False  # False while a collar of protocol 3 seems to be rolled back
     is_protocol_1: bool = False  # A report has shown this. Without one, the capabilities may only be unknown.
     is_protocol_known: bool = False  # This is set by a whole protocol 1 report, or by a stored contact.
     duration_without_status_s: float = 0.0  # This excludes silence and partial transfers.
@@ -75,6 +79,25 @@ class CollarState(ObservedCollar, gc=False):
     settled_loss_version: int = 0
     reissued_at: float = 0.0  # This is the time of the latest reissue for versions that the collar ignored.
     invalid_receipt: Receipt | None = None  # The tag of this receipt does not match the registered key.
+    saved_rejection: Condition | None = None  # The database has this since the latest contact.
+    command_due_at: float = 0.0
+    command_pause_s: float = 0.0
+
+    @property
+    def public_key_id(self) -> int | None:
+        order = get_counter_order(self)
+        return order.public_key_id if order else None
+
+    @property
+    def has_signing_key(self) -> bool:
+        """Return False only if the collar is known to hold another public key than the fleet's, or none."""
+        return self.public_key_id in (None, self.keyring.get_public_key_id())
+
+    def take_command_counter(self, now: float) -> int:
+        """Return the counter for a command. It follows the clock, so that it rises across restores."""
+        order = get_counter_order(self)
+        reported_counter = (order.command_counter if order else None) or 0
+        return min(max(int(now), reported_counter + 1), MAX_COMMAND_COUNTER)
 
     @property
     def capabilities(self) -> Capabilities:
@@ -84,12 +107,12 @@ class CollarState(ObservedCollar, gc=False):
     def may_announce_capabilities(self) -> bool:
         """Return whether the collar can have unreported capabilities. Small reports hide its protocol."""
         is_protocol_1 = self.is_protocol_known or self.duration_without_status_s > _ROLLBACK_DURATION_S
-        return not self.announced_capabilities and (self.status is not None or not is_protocol_1)
+        return not self.announced_capabilities and (self.is_protocol_2 or not is_protocol_1)
 
     @property
     def is_protocol_2(self) -> bool:
-        """After a takeover, small reports can leave `status` unknown for half an hour."""
-        return bool(self.status or self.announced_capabilities)
+        """Also true for protocol 3. After a takeover, small reports can leave `status` unknown for long."""
+        return bool(self.is_protocol_3 or self.status or self.announced_capabilities)
 
     @property
     def has_reliable_clock(self) -> bool:
@@ -123,6 +146,7 @@ class CollarState(ObservedCollar, gc=False):
     def update_record(self, record: CollarRecord) -> None:
         """Replace the record. It may have been read before the latest receipt was committed."""
         known = self.record
+        is_initial = record is known
         if known.confirmed_version > record.confirmed_version:
             record = structs.replace(
                 record,
@@ -132,22 +156,50 @@ class CollarState(ObservedCollar, gc=False):
             )
         self.record = record
         self.plan_time = max(self.plan_time, record.plan_time)
-        if record.last_seen_at > self.last_seen_at:
-            self.last_seen_at = record.last_seen_at
+        is_newer = record.last_seen_at > self.contact_at
+        if is_newer:
+            self.contact_at = record.last_seen_at
+            self.last_seen_at = max(self.last_seen_at, record.last_seen_at)
             self.is_protocol_known = True
             self.observation = Observation(unsaved_reports=self.observation.unsaved_reports)
-            self.announced_capabilities = record.capabilities
-            self.tracker = load_tracker(record)
-        elif not (self.is_protocol_1 or self.announced_capabilities):
-            self.announced_capabilities = record.capabilities  # This node has heard no full report.
+            self.tracker = self.tracker if is_initial else load_tracker(record)
+            self.upgrade_tracker = None
+        if is_newer or is_initial:
+            self._set_protocol(get_counter_order(self) is not None)
+        if is_newer or not (self.is_protocol_1 or self.announced_capabilities):
+            self._load_capabilities()  # This node has heard no later full report.
         self.tracker.update_record(self)
         self.settled_receipts = ()
         self.invalid_receipt = None
 
-    def apply_uplink(self, uplink: Uplink, report: Report | None, received_at: float) -> None:
-        """Apply an uplink that `order` has accepted. `report` is None if it has none."""
+    def _load_capabilities(self) -> None:
+        capabilities = self.record.capabilities
+        is_current = capabilities and capabilities.is_protocol_3 == self.is_protocol_3
+        self.announced_capabilities = capabilities if is_current else None
+
+    def _set_protocol(self, is_protocol_3: bool) -> None:
+        """Forget what other firmware has reported, or what an impostor has."""
+        if is_protocol_3 != self.is_protocol_3:
+            self.is_protocol_3, self.is_protocol_1 = is_protocol_3, False
+            self.active = self.stored = self.status = self.reported_transfer = self.group_progress = None
+            self.settled_loss_version = 0
+            self._load_capabilities()
+
+    def apply_uplink(self, uplink: Uplink, reading: Reading, received_at: float) -> None:
+        """Apply an uplink that is the latest, or an unverified one that seems to be."""
+        report, is_contact = reading.credible_report, reading.novelty is Novelty.LATEST
+        if is_contact or report:
+            self._set_protocol(uplink.port == REPORT_PORT)
+        if not (reading.frame_gap or self.is_protocol_3):
+            self.stored = self.reported_transfer = None  # Sequences of frame counters have no order.
+        if not is_contact and self.contact_at == self.last_seen_at and self.receptions:
+            self.contact_reception = self.receptions[0]
         min_seen_at = self.last_seen_at + _MIN_CONTACT_INTERVAL_S
         self.last_seen_at = received_at if received_at > min_seen_at else min_seen_at
+        if is_contact:
+            self.contact_at, self.saved_rejection = self.last_seen_at, None
+            self.is_malformed = report is None and uplink.port == PORT
+        self.frame_counter = uplink.frame_counter
         if not ((report and report.status) or self.progress.bitmap):
             self.duration_without_status_s += min(received_at - self.uplink_at, _MAX_REPORT_INTERVAL_S)
         self.uplink_at = received_at
@@ -184,7 +236,7 @@ class CollarState(ObservedCollar, gc=False):
 
     def record_hint(self, hint: PollHint) -> None:
         """Record the hint that answers the latest uplink."""
-        first_counter = self.tracker.order.frame_counter + 1
+        first_counter = self.frame_counter + 1
         self.low_power_counters = (
             range(first_counter + hint.acknowledgement_count, first_counter + LOW_POWER_REPORT_COUNT)
             if hint.lowers_power
@@ -197,11 +249,7 @@ class CollarState(ObservedCollar, gc=False):
             self.is_status_outdated = self.is_protocol_1 = False
             self.duration_without_status_s = 0.0
             self.announced_capabilities = status.capabilities or self.announced_capabilities
-        elif report.is_whole_protocol_1 or (
-            report.progress
-            and report.progress.state is TransferState.CHECKSUM_FAILED
-            and self.duration_without_status_s > _ROLLBACK_DURATION_S
-        ):
+        elif not self.is_protocol_3 and self._shows_protocol_1(report):
             self.status = self.announced_capabilities = None  # The firmware was rolled back to protocol 1.
             self.is_protocol_1 = True
             self.is_protocol_known = True
@@ -211,12 +259,25 @@ class CollarState(ObservedCollar, gc=False):
             self.active = report.active
         elif report.active and self.active and report.active.containment is not self.active.containment:
             self.active = ActiveSection(self.active.receipt, report.active.containment)
-        self.progress = report.progress or NO_TRANSFER  # A transfer in progress is in every report.
+        self.progress = report.progress or self._infer_progress(report)
         self.reports_without_active = 0 if report.active else self.reports_without_active + 1
         if report.progress:
             self.reported_transfer = report.progress.transfer
         if report.stored and not (self.stored and _is_repeated(report.stored, self.stored)):
             self.stored = report.stored
+
+    def _shows_protocol_1(self, report: Report) -> bool:
+        has_failed = report.progress is not None and report.progress.state is TransferState.CHECKSUM_FAILED
+        return report.is_whole_protocol_1 or (
+            has_failed and self.duration_without_status_s > _ROLLBACK_DURATION_S
+        )
+
+    def _infer_progress(self, report: Report) -> TransferSection:
+        """A partial transfer is in every report, except in a small one of protocol 3 with the containment."""
+        progress = self.progress
+        if self.is_protocol_3 and report.active and progress.bitmap and progress.transfer:
+            return progress if progress.transfer.version > self.newest_version else NO_TRANSFER
+        return NO_TRANSFER
 
     def merge_copy(self, uplink: Uplink) -> None:
         """Add the gateways of another copy of the latest uplink."""
@@ -227,15 +288,21 @@ class CollarState(ObservedCollar, gc=False):
 
     def list_claims(self, uplink: Uplink, report: Report, received_at: float) -> list[ReceiptClaim]:
         """List the acknowledgements in `report` that are not known to be durable or refused."""
+        if uplink.port == PORT and get_counter_order(self):
+            return build_claims(uplink, list_receipts(report), received_at, may_show_rollback=True)
         if not (receipts := list_receipts(report, self.record.confirmed_version, self.record.stored_version)):
             return []
         unsettled = ((kind, receipt) for kind, receipt in receipts if receipt not in self.settled_receipts)
-        return build_claims(uplink, unsettled, received_at)
+        return build_claims(uplink, unsettled, received_at, has_new_key=self.key_change is not None)
 
     def settle_claim(self, claim: ReceiptClaim, result: ClaimResult) -> None:
         record = self.record
         is_recorded = result is ClaimResult.RECORDED
+        if is_recorded and claim.may_show_rollback and (tracker := get_authenticated_tracker(self)):
+            tracker.has_rollback_evidence |= claim.version > tracker.order.upgrade_version
         if is_recorded and claim.kind is ReceiptKind.STORED and claim.version >= record.stored_version:
+            if self.is_protocol_3 and claim.version > max(record.stored_version, self.newest_version):
+                self.stored = None  # An untagged receipt precedes the tagged report of its version.
             self.record = structs.replace(record, stored_version=claim.version)
         elif is_recorded and claim.kind is ReceiptKind.CONFIRMED and claim.version > record.confirmed_version:
             if self.active and self.active.receipt.version < claim.version:
@@ -249,7 +316,11 @@ class CollarState(ObservedCollar, gc=False):
             )
         elif (receipt := Receipt(claim.version, claim.tag)) not in self.settled_receipts:
             self.settled_receipts = (receipt, *self.settled_receipts[: self.capabilities.plan_size])
-            if result is ClaimResult.INVALID_TAG and self._is_reported(receipt):
+            if (
+                result is ClaimResult.INVALID_TAG
+                and self._is_reported(receipt)
+                and not get_counter_order(self)
+            ):
                 self.invalid_receipt = receipt
 
     def _is_reported(self, receipt: Receipt) -> bool:
@@ -279,10 +350,20 @@ class CollarState(ObservedCollar, gc=False):
         has_later_version = len(record.assignments) > 1 or record.may_be_ahead_of_backup
         return bool(record.confirmed_version) or (has_later_version and not self.holds_withdrawn_move)
 
+    def find_unsaved_rejection(self, now: float) -> Rejection | None:
+        """An invented uplink must not flag a collar whose own reports arrive."""
+        tracker = get_authenticated_tracker(self)
+        if tracker and tracker.rejection not in (None, self.saved_rejection) and is_overdue(self, now):
+            assert tracker.rejection
+            return Rejection(self.record.dev_eui, tracker.rejection, self.contact_at)
+        return None
+
     def build_contact(self, condition: Condition | None = None, missing_count: int = 0) -> Contact:
         observation, progress = self.observation, self.progress
         transfer = progress.transfer if progress.state is TransferState.RECEIVING else None
-        reception = self.receptions[0] if self.receptions else None
+        reception = self.contact_reception
+        if self.contact_at == self.last_seen_at:
+            reception = self.receptions[0] if self.receptions else None
         if self.invalid_receipt and self._is_reported(self.invalid_receipt):
             condition = Condition.KEY_MISMATCH
         elif condition is None and observation.has_faulty_receiver:
@@ -290,7 +371,7 @@ class CollarState(ObservedCollar, gc=False):
         capabilities = self.announced_capabilities.to_int() if self.announced_capabilities else None
         return Contact(
             dev_eui=self.record.dev_eui,
-            seen_at=self.last_seen_at,
+            seen_at=self.contact_at,
             position=observation.position,
             position_at=observation.position_at,
             position_sent_at=observation.position_sent_at,
@@ -313,6 +394,8 @@ class CollarState(ObservedCollar, gc=False):
             has_valid_time=self.status.has_valid_time if self.status else None,
             handover=observation.handover if self.status else None,
             late_activation_s=self.late_activation_s,
+            report_number=self.tracker.order.report_number,
+            details=observation.details if get_counter_order(self) else None,
         )
 
 

@@ -36,6 +36,9 @@ class UnsavedContacts:
             observation.containment,
             observation.handover,
             observation.fault_score,
+            observation.details.is_pulse_limit_reached,
+            observation.details.is_motionless,
+            collar.is_protocol_3,
             collar.stored and collar.stored.version,
             collar.status and collar.status.has_valid_time,
             collar.announced_capabilities,
@@ -47,7 +50,7 @@ class UnsavedContacts:
         status_hash = hash(status)
         # Whether an animal outside its new fence counts as unfenced depends on the times of its fixes.
         may_be_unfenced = observation.containment is Containment.NOT_ENTERED
-        ends_silence = collar.last_seen_at > previous_seen_at + SILENCE_S / 2
+        ends_silence = collar.contact_at > previous_seen_at + SILENCE_S / 2
         if status_hash != collar.status_hash or may_be_unfenced or ends_silence:
             collar.status_hash = status_hash
             self.add_urgent_contact(collar)

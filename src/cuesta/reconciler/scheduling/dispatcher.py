@@ -113,13 +113,20 @@ class Dispatcher:
         return delivery
 
     def offer_idle_payload(
-        self, collar: CollarState, uplink: Uplink, payload: bytes, *, is_urgent: bool = False
+        self,
+        collar: CollarState,
+        uplink: Uplink,
+        payload: bytes,
+        *,
+        is_urgent: bool = False,
+        may_skip_delivery: bool = False,
     ) -> bool:
         """Answer the new `uplink` with `payload` if no fence needs the collar's queue or its gateway.
 
         A payload that `is_urgent` also uses a busy gateway, and precedes a move that can wait.
+        `may_skip_delivery` says that no fragment can answer `uplink` anyway.
         """
-        delivery = self.backlog.by_collar.get(uplink.dev_eui)
+        delivery = None if may_skip_delivery else self.backlog.by_collar.get(uplink.dev_eui)
         if (
             (delivery and not (is_urgent and _can_wait(delivery)))
             or collar.is_webhook_late

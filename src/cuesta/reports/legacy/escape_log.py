@@ -9,15 +9,13 @@ docs/reference/time.md states the rules.
 import math
 from bisect import insort
 from collections.abc import Collection, Iterable
-from dataclasses import dataclass
 from operator import attrgetter
 
 from msgspec import structs
 
-from cuesta.domain.clock_leads import ClockLead
 from cuesta.domain.timestamps import MAX_WEBHOOK_DELAY_S, MAX_WEBHOOK_LATENCY_S, have_equal_ages
-from cuesta.protocol.fence import Point
 from cuesta.protocol.records import Arrival, ContainmentReport
+from cuesta.reports.escapes import Escape
 from cuesta.reports.legacy.placement import find_predecessor, place_report
 from cuesta.reports.legacy.report_order import (
     MAX_PROVEN_FRAME_GAP,
@@ -39,19 +37,7 @@ _MIGRATED_SESSION = -1  # Releases before 0.3.0 stored no session or frame count
 _get_sort_key = attrgetter("reported_at", "frame_counter", "digest")
 
 
-@dataclass
-class Escape:
-    first: ContainmentReport
-    last: ContainmentReport
-    position: Point | None = None  # This is the first position that was reported. A small report has none.
-    end: ContainmentReport | None = None
-    # This is the time of `end` or, if no return is known, that of the next escape.
-    ended_at: float | None = None
-    incident_id: str | None = None  # This is None until the escape is stored.
-    is_uncertain: bool = False  # It can have had other times or a return, or be a part of an adjacent escape.
-    # While it is in progress, the log is needed from this time on, to find its reports without a successor.
-    unproven_since: float | None = None
-
+class InferredEscape(Escape):
     def may_precede_forgotten_report(self, report: ContainmentReport) -> bool:
         """Return whether a crash or a restore can have lost a report between `last` and `report`."""
         may_be_overtaken = not have_equal_ages(self.last, report)
@@ -78,13 +64,6 @@ class Escape:
             return
         expected = range(self.first.frame_counter + 1, (self.end or self.last).frame_counter)
         self.is_uncertain |= any(each not in frame_counters for each in expected)
-
-    def correct_times(self, lead: ClockLead, now: float) -> None:
-        self.first, self.last = lead.correct_report(self.first, now), lead.correct_report(self.last, now)
-        self.end = self.end and lead.correct_report(self.end, now)
-        self.ended_at = self.ended_at and lead.correct_time(self.ended_at, now)
-        self.unproven_since = self.unproven_since and lead.correct_time(self.unproven_since, now)
-        self.is_uncertain = True
 
     def is_continued_by(self, report: ContainmentReport) -> bool:
         """Return whether the escaped `report`, which follows `last` in the log, belongs to this escape."""
@@ -126,7 +105,7 @@ class ContainmentLog:
     """The end of one collar's log. `stored_escapes` must have all escapes that overlap `stored_reports`."""
 
     def __init__(
-        self, stored_escapes: Collection[Escape], stored_reports: Iterable[ContainmentReport]
+        self, stored_escapes: Collection[InferredEscape], stored_reports: Iterable[ContainmentReport]
     ) -> None:
         reports = {each.digest: each for each in stored_reports}
         recent_digests = reports.keys() | {
@@ -156,10 +135,10 @@ class ContainmentLog:
             insort(self._reports, added_reports[-1], key=_get_sort_key)
         return added_reports
 
-    def list_escapes(self) -> list[Escape]:
+    def list_escapes(self) -> list[InferredEscape]:
         """Return the escapes in order. Only the last can be in progress. A new one has no `incident_id`."""
-        escapes: list[Escape] = []
-        current: Escape | None = None
+        escapes: list[InferredEscape] = []
+        current: InferredEscape | None = None
         possible_returns: list[ContainmentReport] = []
         possibly_newest: list[ContainmentReport] = []  # These escaped reports have no proven successor.
         # These are the last escaped report, and the latest unenforced one that is proven to follow it.
@@ -205,7 +184,9 @@ class ContainmentLog:
                     possibly_newest.append(report)
                 if current is None:
                     may_continue_previous = bool(escapes) and escapes[-1].end is None
-                    escapes.append(current := Escape(report, report, is_uncertain=may_continue_previous))
+                    escapes.append(
+                        current := InferredEscape(report, report, is_uncertain=may_continue_previous)
+                    )
                 self._add_member(report, current)
         if current:
             now = max(each.arrived_at for each in self._reports)
@@ -216,7 +197,11 @@ class ContainmentLog:
         return escapes
 
     def _can_end(
-        self, report: ContainmentReport, is_later: bool, escape: Escape, earlier: list[ContainmentReport]
+        self,
+        report: ContainmentReport,
+        is_later: bool,
+        escape: InferredEscape,
+        earlier: list[ContainmentReport],
     ) -> bool:
         """Return whether `escape` ends at `report` or an `earlier` one. Both need `is_later`."""
         last = escape.last
@@ -227,7 +212,7 @@ class ContainmentLog:
             report.is_inside or any(_is_probable_return(last, each, report) for each in earlier)
         )
 
-    def _is_uncertain(self, escape: Escape) -> bool:
+    def _is_uncertain(self, escape: InferredEscape) -> bool:
         if end := escape.end:
             if not (is_near_successor(escape.last, end) and escape.is_known_until(end)):
                 return True
@@ -250,7 +235,7 @@ class ContainmentLog:
         stored = self._escapes_by_digest.get(first.digest)
         return stored is not None and stored is self._escapes_by_digest.get(second.digest)
 
-    def _is_member(self, report: ContainmentReport, escape: Escape) -> bool:
+    def _is_member(self, report: ContainmentReport, escape: InferredEscape) -> bool:
         """Only a new report divides a stored escape, and two stored escapes never merge."""
         if self._share_stored_escape(escape.last, report):
             return True
@@ -272,7 +257,7 @@ class ContainmentLog:
                 return False
         return escape.is_continued_by(report)
 
-    def _add_member(self, report: ContainmentReport, escape: Escape) -> None:
+    def _add_member(self, report: ContainmentReport, escape: InferredEscape) -> None:
         if report is not escape.first:
             escape.is_uncertain |= not escape.is_known_until(report)
         escape.is_uncertain |= report.may_be_carried or not has_certain_order(report)

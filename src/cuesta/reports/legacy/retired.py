@@ -11,18 +11,19 @@ from cuesta.protocol.records import ContainmentReport
 from cuesta.protocol.report import Report
 from cuesta.protocol.retirement_records import Retirement
 from cuesta.reports.legacy.tracker import LegacyTracker
-from cuesta.reports.tracking import ObservedCollar
+from cuesta.reports.tracking import Novelty, ObservedCollar, Reading
 
 
-def observe_report(
-    tracker: LegacyTracker, retirement: Retirement, uplink: Uplink, report: Report, now: float
+def observe_retired_report(
+    collar: ObservedCollar,
+    tracker: LegacyTracker,
+    retirement: Retirement,
+    uplink: Uplink,
+    report: Report,
+    now: float,
 ) -> list[ContainmentReport]:
     """Return the entries for the collar's log: none, or that of `report` and the possible returns."""
-    # Another late report can start an escape, so every report is logged as it is during one.
-    record = structs.replace(retirement.record, is_escaped=True)
-    collar = ObservedCollar(record, retirement.retired_at, tracker, record.last_seen_at)
-    collar.observation.position = retirement.position
-    order = tracker.order
+    record, order = collar.record, tracker.order
 
     # The age of the last contact's timestamp is a delay or a slow clock. Without proof, it is a delay.
     tracker.detect_slow_clock(collar, report, uplink.received_at, now)
@@ -43,7 +44,7 @@ def observe_report(
     else:
         if order.precedes_latest(uplink.received_at):  # The clock has stepped back by an unknown duration.
             latest_time = now
-        tracker.observe_report(collar, uplink, report, sent_at, frame_gap)
+        tracker.observe_report(collar, uplink, Reading(Novelty.LATEST, report, frame_gap, report), sent_at)
     entries = list(collar.observation.unsaved_reports)
     if latest_time > retirement.retired_at:
         entries = [structs.replace(entry, is_time_estimated=True) for entry in entries]

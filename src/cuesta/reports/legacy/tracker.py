@@ -24,8 +24,8 @@ from cuesta.reports.legacy.report_order import MAX_PROVEN_FRAME_GAP
 from cuesta.reports.legacy.uplink_order import UplinkOrder
 from cuesta.reports.liveness import has_proven_liveness, may_precede_restore
 from cuesta.reports.positions import is_plausible_fix, resolve_position
-from cuesta.reports.reading import build_containment_report
-from cuesta.reports.tracking import ObservedCollar
+from cuesta.reports.reading import build_containment_report, read_report
+from cuesta.reports.tracking import Novelty, ObservedCollar, Reading
 
 _MAX_POSSIBLE_RETURN_COUNT = 8
 _MIN_POLL_INTERVAL_S = 25.0  # The interval during a transfer, less its jitter and a margin
@@ -49,24 +49,22 @@ class LegacyTracker(Struct, gc=False):
         if order_lost_at > max(collar.last_seen_at, self.order.lost_until):
             self.order.record_lost_period(collar.last_seen_at, order_lost_at)
 
-    def is_latest(self, uplink: Uplink) -> bool:
-        return self.order.is_latest(uplink)
-
-    def accept_uplink(
-        self, collar: ObservedCollar, uplink: Uplink, report: Report | None, now: float
-    ) -> tuple[int, Report | None] | None:
-        order, previous_session = self.order, self.order.session
+    def read_uplink(self, collar: ObservedCollar, uplink: Uplink, now: float) -> Reading:
+        order, previous_session, report = self.order, self.order.session, read_report(uplink)
+        if order.is_latest(uplink):
+            return Reading(Novelty.COPY, report)
         frame_gap = order.accept_uplink(uplink, now)
         if frame_gap is None:
             if report and (credible_report := filter_report(order, collar.record, report)):
                 self.observe_earlier_report(collar, uplink, credible_report, now)
-            return None
+            return Reading(Novelty.EARLIER, report)
         if collar.record.is_escaped and not (
             0 < frame_gap <= MAX_PROVEN_FRAME_GAP and uplink.received_at >= collar.uplink_timestamp
         ):
             self.needs_challenge = True
         is_new_session = order.session != previous_session
-        return frame_gap, filter_latest_report(order, collar.record, uplink, report, is_new_session)
+        credible_report = filter_latest_report(order, collar.record, uplink, report, is_new_session)
+        return Reading(Novelty.LATEST, report, frame_gap, credible_report)
 
     def needs_return_challenge(self, collar: ObservedCollar) -> bool:
         order, active = self.order, collar.active
@@ -91,9 +89,9 @@ class LegacyTracker(Struct, gc=False):
         for report in self.order.possible_returns:
             collar.observation.add_unsaved_report(report)
 
-    def observe_report(
-        self, collar: ObservedCollar, uplink: Uplink, report: Report, now: float, frame_gap: int
-    ) -> None:
+    def observe_report(self, collar: ObservedCollar, uplink: Uplink, reading: Reading, now: float) -> None:
+        report, frame_gap = reading.credible_report, reading.frame_gap
+        assert report
         observation, order, active = collar.observation, self.order, report.active
         timestamp = uplink.received_at
         # The collar can have reset its counter since this uplink. If a crash lost that evidence, a replay of
@@ -116,16 +114,8 @@ class LegacyTracker(Struct, gc=False):
         self.consecutive_counters = range(counters.start if is_consecutive else counter, counter + 1)
         if order.lost_frame_count and self.live_since == math.inf and has_proven_liveness(collar):
             self.live_since = order.reported_at
-        earliest_time = timestamp if timestamp < now else now
-        delay_s = now - earliest_time
-        # The timestamps of a wrong clock all have the same delay. An old duplicate has its own.
-        # A backlog looks the same for an hour, which must not hide a lost fence.
-        if abs(delay_s - observation.delay_s) <= MAX_WEBHOOK_LATENCY_S and (
-            delay_s > MAX_WEBHOOK_DELAY_S
-            or (active and active.receipt.version < collar.record.confirmed_version)
-        ):
-            earliest_time = now
-        observation.delay_s = delay_s
+        lacks_version = active is not None and active.receipt.version < collar.record.confirmed_version
+        earliest_time = observation.estimate_earliest_time(timestamp, now, lacks_version)
         self.detect_slow_clock(collar, report, timestamp, now)
 
         position = resolve_position(collar, report)
@@ -133,7 +123,7 @@ class LegacyTracker(Struct, gc=False):
         arrival = Arrival.HIGHEST
         if order.may_be_replay:
             arrival = Arrival.LATEST
-            if active and active.receipt.version < collar.record.confirmed_version:
+            if lacks_version:
                 earliest_time = 0.0  # It can be from before the receipt, and then contradicts nothing.
         if (
             arrival is Arrival.HIGHEST
@@ -148,7 +138,9 @@ class LegacyTracker(Struct, gc=False):
 
         if active and is_plausible:
             is_escaping = active.containment is Containment.ESCAPED or collar.record.is_escaped
-            is_late_walk = delay_s > MAX_WEBHOOK_LATENCY_S and active.containment is Containment.NOT_ENTERED
+            is_late_walk = (
+                observation.delay_s > MAX_WEBHOOK_LATENCY_S and active.containment is Containment.NOT_ENTERED
+            )
             if is_escaping or is_late_walk or observation.unsaved_reports or now >= order.next_return_at:
                 self._log_report(
                     collar, uplink, active, report.stored, position, arrival, order.reported_at, now
@@ -183,7 +175,7 @@ class LegacyTracker(Struct, gc=False):
             return
         order, timestamp = self.order, uplink.received_at
         session = crc32(uplink.session_id.encode())
-        is_duplicate = order.is_duplicate(uplink, session)
+        is_duplicate = order.is_duplicate(uplink)
         # Without `escaped_at`, release 0.2.0 accepted the escaped report. It had an event, but no log.
         if is_duplicate and not (report.active.containment is Containment.ESCAPED and order.escaped_at):
             return

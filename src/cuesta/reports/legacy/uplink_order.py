@@ -14,10 +14,10 @@ from cuesta.domain.clock_leads import ClockLead
 from cuesta.domain.timestamps import MAX_WEBHOOK_DELAY_S, MAX_WEBHOOK_LATENCY_S, MIN_RESTART_DURATION_S
 from cuesta.lorawan.events import Uplink
 from cuesta.protocol.records import MAX_FRAME_GAP, ContainmentReport
+from cuesta.reports.reading import FINGERPRINT_BYTES, compute_fingerprint
 
 RESTART_UPLINK_COUNT = 3
 _ENDED_SESSION_COUNT = 16
-_FINGERPRINT_BYTES = 4
 _FINGERPRINT_COUNT = 16
 _MIN_TIME_INCREMENT_S = 0.001
 _MIN_UPLINK_INTERVAL_S = 10.0
@@ -69,6 +69,9 @@ class UplinkOrder(Struct, gc=False, array_like=True):
     slow_clock_s: float = 0.0
     # A previous owner can have accepted uplinks up to this counter before a restart, and not saved them.
     max_unsaved_frame_counter: int = -1
+    # After a rollback from protocol 3: the number of its last report, and its encoded order
+    report_number: int | None = None
+    counter_order: bytes = b""
 
     @property
     def may_be_unsaved_uplink(self) -> bool:
@@ -87,7 +90,7 @@ class UplinkOrder(Struct, gc=False, array_like=True):
 
     @property
     def latest_fingerprint(self) -> bytes | None:
-        return self.fingerprints[:_FINGERPRINT_BYTES] or None
+        return self.fingerprints[:FINGERPRINT_BYTES] or None
 
     def record_lost_period(self, start: float, end: float) -> None:
         """Record that a restore has lost the uplinks from `start`, which is 0 if it is unknown, to `end`."""
@@ -109,14 +112,14 @@ class UplinkOrder(Struct, gc=False, array_like=True):
     def is_latest(self, uplink: Uplink) -> bool:
         """Return whether `uplink` is a copy or a duplicate of the latest accepted one."""
         return uplink.frame_counter == self.frame_counter and self.fingerprints.startswith(
-            _compute_fingerprint(uplink, crc32(uplink.session_id.encode()))
+            compute_fingerprint(uplink)
         )
 
     def is_new_session(self, session: int) -> bool:
         return session != self.session and session not in self.ended_sessions
 
-    def is_duplicate(self, uplink: Uplink, session: int) -> bool:
-        return _compute_fingerprint(uplink, session) in self.fingerprints
+    def is_duplicate(self, uplink: Uplink) -> bool:
+        return compute_fingerprint(uplink) in self.fingerprints
 
     def precedes_latest(self, timestamp: float) -> bool:
         return timestamp + self.clock_offset_s < self.reported_at
@@ -137,7 +140,7 @@ class UplinkOrder(Struct, gc=False, array_like=True):
         """Return the increase of the frame counter, 0 after a restart, or None if `uplink` is old."""
         session = crc32(uplink.session_id.encode())
         counter = uplink.frame_counter
-        fingerprint = _compute_fingerprint(uplink, session)
+        fingerprint = compute_fingerprint(uplink)
         frame_gap = counter - self.frame_counter
         if frame_gap < 0 or session != self.session:
             frame_gap = 0
@@ -170,7 +173,7 @@ class UplinkOrder(Struct, gc=False, array_like=True):
         self.max_frame_counter = counter if is_unseen else max_counter
         if uplink.received_at > self.max_timestamp:
             self.max_timestamp = uplink.received_at
-        self.fingerprints = (fingerprint + self.fingerprints)[: _FINGERPRINT_COUNT * _FINGERPRINT_BYTES]
+        self.fingerprints = (fingerprint + self.fingerprints)[: _FINGERPRINT_COUNT * FINGERPRINT_BYTES]
         return frame_gap
 
     def _get_ended_counter(self, session: int) -> int:
@@ -210,7 +213,3 @@ class UplinkOrder(Struct, gc=False, array_like=True):
             return False
         self.provisional_until = int(first_arrived_at + MIN_RESTART_DURATION_S - MAX_WEBHOOK_LATENCY_S)
         return True
-
-
-def _compute_fingerprint(uplink: Uplink, session: int) -> bytes:
-    return crc32(uplink.payload, session ^ uplink.frame_counter).to_bytes(_FINGERPRINT_BYTES)

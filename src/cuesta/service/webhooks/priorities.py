@@ -11,11 +11,14 @@ from cuesta.lorawan.events import NetworkEvent, Uplink
 from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.report import Containment, Receipt, decode_report, peek_short_report
+from cuesta.protocol.v3 import report_codec
+from cuesta.protocol.v3.report import REPORT_PORT
 from cuesta.service.webhooks.webhook import Priority
 
 _COLLAR_SLOT_COUNT = 2**22  # With a million collars, a ninth are displaced by another collar.
 _UPLINK_SLOT_COUNT = 2**16  # The copies of an uplink arrive within milliseconds of each other.
 _HASH_BYTES = 8
+_BRIEF_PREFIX = b"\x80"  # An idle report of protocol 3 begins with a one bit.
 # Reading a member from its enum class costs as much as a function call.
 _COPY, _IDLE, _DELIVERY, _DURABLE = Priority
 _ESCAPED = Containment.ESCAPED
@@ -49,6 +52,18 @@ def _inspect_report(payload: bytes) -> tuple[int, int, ReportedReceipts]:
     return active.containment if active else 0, progress.state if progress else 0, receipts
 
 
+@lru_cache(maxsize=256)
+def _inspect_protocol_3_report(payload: bytes) -> tuple[int, int, ReportedReceipts]:
+    """See `_inspect_report`. The tag is not verified, and a receipt's mask is the same in every report."""
+    try:
+        report = report_codec.decode_report(payload)
+    except DecodeError:
+        return 0, 0, ()
+    receipts = report.active_receipt, report.stored_receipt, *report.earlier_receipts
+    is_receiving = report.group_progress is not None or bool(report.progress and report.progress.state)
+    return _ESCAPED if (report.escape_count or 0) % 2 else 0, is_receiving, receipts if any(receipts) else ()
+
+
 class Classifier:
     """Processes that are forked after its construction share what they learn.
 
@@ -67,12 +82,14 @@ class Classifier:
             return _DELIVERY, ()
         collar_hash = hash(event.dev_eui)
         collar_slot = collar_hash % _COLLAR_SLOT_COUNT
-        if event.port != PORT:
+        port, payload = event.port, event.payload
+        if port != PORT and (port != REPORT_PORT or payload >= _BRIEF_PREFIX):
             containment = transfer_state = 0
-        elif states := peek_short_report(event.payload):
+        elif port == PORT and (states := peek_short_report(payload)):
             containment, transfer_state = states
         else:
-            containment, transfer_state, receipts = _inspect_report(event.payload)
+            inspect = _inspect_report if port == PORT else _inspect_protocol_3_report
+            containment, transfer_state, receipts = inspect(payload)
             if receipts and self._accepted_receipts[collar_slot] != collar_hash ^ hash(receipts):
                 return _DURABLE, receipts
         if containment == _ESCAPED:

@@ -43,7 +43,8 @@ FACT_COLUMNS = f"""
     desired_version, confirmed_version, stored_version, {UNKNOWN_VERSION} AS unknown_version,
     (SELECT version_floor FROM installation),
     seen_at IS NOT NULL OR greatest(confirmed_version, stored_version) > 0 AS is_heard,
-    coalesce(seen_at, registered_at) < $2::float8 - {SILENCE_S} AS is_silent, condition,
+    coalesce(seen_at, registered_at) < $2::float8 - {SILENCE_S} AS is_silent,
+    CASE WHEN rejected_after >= coalesce(seen_at, 0) THEN rejection ELSE condition END AS condition,
     lost_version IS NOT DISTINCT FROM confirmed_version AS has_lost_storage, has_wrong_clock,
     has_valid_time IS FALSE AS lacks_valid_time,
     (reported_version < confirmed_version AND seen_at > confirmed_at) IS TRUE AS reports_older_version,
@@ -124,6 +125,8 @@ class Collar(Struct, frozen=True, gc=False):
     fragment_count: int | None
     capabilities: int | None
     handover: int | None  # This is a `HandoverState` value.
+    is_authenticated: bool | None
+    firmware_version: int | None
 
     @property
     def position(self) -> Point | None:

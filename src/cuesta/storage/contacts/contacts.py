@@ -1,7 +1,7 @@
 """Writes the latest uplink of each collar, in batches. An older uplink never replaces a newer one."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from operator import attrgetter
 
 from asyncpg import Record
@@ -10,7 +10,7 @@ from msgspec import structs
 from cuesta.domain.status import SILENCE_S
 from cuesta.domain.timestamps import MAX_WEBHOOK_LATENCY_S
 from cuesta.protocol.fence import convert_to_degrees
-from cuesta.protocol.records import Contact, ContainmentReport
+from cuesta.protocol.records import CollarDetails, Contact, ContainmentReport, Rejection
 from cuesta.protocol.report import Containment, HandoverState
 from cuesta.storage.collars.animals import AWAITS_UNFENCED_CHECK, find_unfenced_events
 from cuesta.storage.connection.database import Connection, Database
@@ -26,8 +26,20 @@ from cuesta.storage.ranches.event_log import NewEvent, append_events
 _COPIED_COLUMNS = """
     dev_eui, seen_at, reported_at, position_at, battery_percent, reported_version, reported_stored_version,
     gateway_id, rssi_dbm, received_fragment_count, fragment_count, condition, has_valid_time, handover,
-    late_activation_s, stored_reported_at
+    late_activation_s, stored_reported_at, report_number
 """
+_DETAIL_TYPES = dict(
+    zip(CollarDetails.__struct_fields__, ("int4", "int4", "int4", "bool", "bool", "int4"), strict=True)
+)
+_DETAIL_VALUES = ", ".join(
+    f"details[{index}]::{name}" for index, name in enumerate(_DETAIL_TYPES.values(), 1)
+)
+_DETAIL_UPDATES = ", ".join(
+    f"{name} = CASE WHEN excluded.is_authenticated THEN coalesce(excluded.{name}, stored.{name}) END"
+    for name in _DETAIL_TYPES
+)
+# A node that has not learned of an upgrade to protocol 3 still accepts reports without a tag.
+_IS_DOWNGRADE = "(stored.is_authenticated AND {}.report_number IS NULL)".format
 # A contact has capabilities of 0 if a report has shown protocol 1, and none if its node does not know them.
 _IS_PROTOCOL_1 = "stored.dev_eui IN (SELECT dev_eui FROM batch WHERE capabilities = 0)"
 # A delayed webhook has the `position_at` of its arrival, and must not bring back an erased position.
@@ -51,21 +63,26 @@ _UPSERT_CONTACTS = f"""
             rssi_dbm float8, received_fragment_count int2, fragment_count int2, condition text,
             uplink_order text, capabilities int4, has_valid_time bool, handover int2, position_at float8,
             late_activation_s int4, reported_at float8, stored_reported_at float8, uplink_fingerprint text,
-            position_sent_at float8
+            position_sent_at float8, report_number int8, details text[]
         )
     ), written AS (
         INSERT INTO contacts AS stored (
             {_COPIED_COLUMNS}, longitude, latitude, uplink_order, containment, straggling_at, settled_version,
-            reported_containment, uplink_fingerprint, capabilities
+            reported_containment, uplink_fingerprint, capabilities, is_authenticated,
+            {", ".join(_DETAIL_TYPES)}
         )
         SELECT {_COPIED_COLUMNS}, position[1], position[2], decode(uplink_order, 'base64'),
             nullif(containment, {Containment.ESCAPED}),
             CASE WHEN handover = {HandoverState.STRAGGLING} THEN seen_at END,
             CASE WHEN handover = {HandoverState.NONE} THEN reported_version END,
-            containment, decode(uplink_fingerprint, 'base64'), nullif(capabilities, 0)
+            containment, decode(uplink_fingerprint, 'base64'), nullif(capabilities, 0),
+            details NOTNULL, {_DETAIL_VALUES}
         FROM batch WHERE NOT {_HAS_LEFT_RANCH}
         ON CONFLICT (dev_eui) DO UPDATE SET
-            seen_at = excluded.seen_at,
+            seen_at = greatest(excluded.seen_at, stored.seen_at),
+            report_number = coalesce(excluded.report_number, stored.report_number),
+            is_authenticated = excluded.is_authenticated,
+            {_DETAIL_UPDATES},
             previous_seen_at = stored.seen_at,
             containment = CASE
                 WHEN stored.containment = {Containment.ESCAPED} THEN stored.containment
@@ -106,7 +123,9 @@ _UPSERT_CONTACTS = f"""
             late_activation_s = excluded.late_activation_s,
             capabilities = coalesce(
                 excluded.capabilities,
-                CASE WHEN stored.capabilities NOTNULL AND NOT {_IS_PROTOCOL_1} THEN stored.capabilities END
+                CASE WHEN stored.capabilities NOTNULL AND NOT {_IS_PROTOCOL_1}
+                    AND (excluded.is_authenticated OR NOT stored.is_authenticated) THEN stored.capabilities
+                END
             ),
             has_valid_time = coalesce(
                 excluded.has_valid_time, stored.has_valid_time IS NOT FALSE OR {_IS_PROTOCOL_1}
@@ -124,8 +143,11 @@ _UPSERT_CONTACTS = f"""
             END
         -- A new owner can have loaded the ranch before the former one's last batch, and then takes a
         -- duplicate of one of that batch's uplinks for a new uplink.
-        WHERE excluded.seen_at > stored.seen_at
-            AND (position(excluded.uplink_fingerprint IN stored.uplink_order) > 0) IS NOT TRUE
+        WHERE CASE
+            WHEN excluded.is_authenticated THEN excluded.report_number > coalesce(stored.report_number, -1)
+            ELSE excluded.seen_at > stored.seen_at AND NOT {_IS_DOWNGRADE("excluded")}
+                AND (position(excluded.uplink_fingerprint IN stored.uplink_order) > 0) IS NOT TRUE
+        END
         RETURNING dev_eui, seen_at, previous_seen_at, longitude, latitude,
             nullif(settled_version, previous_settled_version) AS new_settled_version,
             straggling_at = seen_at AS is_new_straggler, containment = {Containment.ESCAPED} AS is_escaped,
@@ -136,6 +158,7 @@ _UPSERT_CONTACTS = f"""
         FROM batch WHERE stored.dev_eui = batch.dev_eui
             AND stored.dev_eui = ANY (ARRAY(SELECT dev_eui FROM batch EXCEPT SELECT dev_eui FROM written))
             AND batch.seen_at < stored.seen_at AND position NOTNULL AND NOT {_HAS_LEFT_RANCH}
+            AND NOT {_IS_DOWNGRADE("batch")} AND (batch.report_number <= stored.report_number) IS NOT FALSE
             AND least(batch.position_at, position_sent_at) > coalesce(stored.position_at, 0)
     ), settled AS (
         INSERT INTO settled_versions SELECT dev_eui, new_settled_version, seen_at FROM written
@@ -151,6 +174,11 @@ _UPSERT_CONTACTS = f"""
         SELECT * FROM (SELECT * FROM written WHERE is_new_straggler OR is_escaped OR has_unfenced_change) AS w
         FULL JOIN (
             SELECT dev_eui FROM json_each_text($2) AS batch (dev_eui, ranch_id) WHERE NOT {_HAS_LEFT_RANCH}
+                AND NOT EXISTS (
+                    SELECT FROM batch latest WHERE latest.dev_eui = batch.dev_eui AND (
+                        SELECT {_IS_DOWNGRADE("latest")} FROM contacts stored WHERE dev_eui = latest.dev_eui
+                    )
+                )
         ) AS escaping USING (dev_eui)
     ) AS changed
 """
@@ -200,6 +228,24 @@ async def write_contacts(
         events += [_build_straggler_event(row) for row in rows if row["is_new_straggler"]]
         await append_events(connection, events)
     return escaped_dev_euis
+
+
+async def record_rejections(
+    database: Database, rejections: Sequence[Rejection], lock_timeout_s: float
+) -> None:
+    """Give each collar its condition, until its next contact."""
+    async with database.write(lock_timeout_s=lock_timeout_s) as connection:
+        await connection.execute(
+            """
+            UPDATE collars c SET (rejection, rejected_after) = (r.condition, r.contact_at)
+            FROM json_to_recordset($1) AS r (dev_eui text, condition text, contact_at float8)
+            WHERE c.dev_eui = r.dev_eui AND c.dev_eui = ANY (ARRAY(
+                SELECT dev_eui FROM collars WHERE dev_eui = ANY ($2) ORDER BY dev_eui FOR NO KEY UPDATE
+            ))
+            """,
+            rejections,
+            [rejection.dev_eui for rejection in rejections],
+        )
 
 
 async def forget_animals(connection: Connection, dev_euis: Collection[str], now: float) -> None:

@@ -65,7 +65,8 @@ _SELECT_COLLARS = f"""
         ) END AS order_lost_at,
         CASE WHEN restored_version > 0 AND ({AWAITS_REPORT} OR {UNKNOWN_VERSION} > 0)
             THEN restored_version ELSE 0 END AS restored_version,
-        herd_id, has_wrong_clock, has_valid_time, containment, reported_version, uplink_order, gateway_id
+        herd_id, has_wrong_clock, has_valid_time, containment, reported_version, uplink_order, gateway_id,
+        is_key_rotation_pending
     FROM collars c {JOIN_CONTACTS} WHERE ranch_id = $1 AND revision > $2 AND dev_eui > $3
     ORDER BY dev_eui LIMIT {_PAGE_SIZE}
 """
@@ -87,6 +88,7 @@ class RanchChanges:
     collars: list[CollarRecord]
     removed_dev_euis: list[str]
     groups: RanchGroups
+    signing_generation: int = 0
 
 
 async def list_revisions(database: Database) -> dict[str, int]:
@@ -105,7 +107,7 @@ async def load_ranch(
             """
             SELECT revision, plan_time, last_version, ARRAY(
                 SELECT dev_eui FROM departures d WHERE ranch_id = $1 AND d.revision > $2
-            ) AS departed, $2 <= counter_floor OR $2 > revision AS is_complete
+            ) AS departed, $2 <= counter_floor OR $2 > revision AS is_complete, signing_generation
             FROM ranches, installation WHERE ranch_id = $1
             """,
             ranch_id,
@@ -127,7 +129,9 @@ async def load_ranch(
         removed.update(row["dev_eui"] for row in rows if row["retired_at"] is not None)
         removed.difference_update(each.dev_eui for each in records)
         collars += records
-    return RanchChanges(ranch["revision"], ranch["is_complete"], collars, sorted(removed), groups)
+    return RanchChanges(
+        ranch["revision"], ranch["is_complete"], collars, sorted(removed), groups, ranch["signing_generation"]
+    )
 
 
 async def _fetch_page(connection: Connection, ranch_id: str, since_revision: int, after: str) -> _Page:
@@ -241,6 +245,7 @@ async def _build_records(
             uplink_order=row["uplink_order"] or b"",
             order_lost_at=row["order_lost_at"] or 0.0,
             restored_version=row["restored_version"],
+            is_key_rotation_pending=row["is_key_rotation_pending"],
             version_floor=row["version_floor"] or MAX_VERSION,
             gateway_id=row["gateway_id"] and intern(row["gateway_id"]),
         )

@@ -3,9 +3,11 @@
 from collections import defaultdict
 from collections.abc import Sequence
 from functools import cache
+from itertools import product
 
 from msgspec import structs
 
+from cuesta.domain.collar_keys import Keyring
 from cuesta.domain.status import EARLY_ACTIVATION_S
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.records import ClaimResult, ReceiptClaim
@@ -68,7 +70,7 @@ _INSERT_RECEIPTS = f"""
 """
 
 
-class _ValidClaim(ReceiptClaim, frozen=True):
+class _ValidClaim(ReceiptClaim, frozen=True, kw_only=True):
     has_handover: bool
     # This is set if the tag covers only one fingerprint of the version's set of predecessors.
     previous_fingerprint: int | None
@@ -118,8 +120,9 @@ async def _verify_claims(
             return ClaimResult.UNKNOWN_VERSION
         key = resolve_key(row["key"], fleet_key, claim.dev_eui)
         assignment = assignments[row["ranch_id"], claim.version]
-        for form in list_forms(row["ranch_id"], claim.version):
-            if verify_receipt_tag(claim.kind, key, claim.dev_eui, form, claim.tag):
+        keys = Keyring(fleet_key).list_next_keys(claim.dev_eui, key) if claim.has_new_key else []
+        for form, collar_key in product(list_forms(row["ranch_id"], claim.version), [key, *keys]):
+            if verify_receipt_tag(claim.kind, collar_key, claim.dev_eui, form, claim.tag):
                 break
         else:
             return ClaimResult.INVALID_TAG

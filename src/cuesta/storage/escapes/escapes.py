@@ -1,7 +1,6 @@
 """Stores escapes and returns. Only this module sets or ends a contact's containment `escaped`."""
 
 import math
-from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -12,7 +11,9 @@ from cuesta.domain.timestamps import MAX_WEBHOOK_DELAY_S
 from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.records import ContainmentReport
 from cuesta.protocol.report import Containment
-from cuesta.reports.legacy.escape_log import ContainmentLog, Escape
+from cuesta.reports.authenticated.escape_log import CountedLog, get_lowest_number
+from cuesta.reports.escapes import Escape
+from cuesta.reports.legacy.escape_log import ContainmentLog, InferredEscape
 from cuesta.reports.legacy.placement import get_earliest_time
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.ranches.event_log import NewEvent
@@ -21,7 +22,10 @@ from cuesta.storage.ranches.event_log import NewEvent
 _LOCK_CONTACTS = "SELECT FROM contacts WHERE dev_eui = ANY ($1) ORDER BY dev_eui FOR NO KEY UPDATE"
 
 _INSERT_REPORTS = """
-    INSERT INTO containment_reports SELECT * FROM json_populate_recordset(NULL::containment_reports, $1)
+    INSERT INTO containment_reports SELECT * FROM json_populate_recordset(NULL::containment_reports, $1) r
+    WHERE NOT EXISTS (
+        SELECT FROM pruned_reports WHERE dev_eui = r.dev_eui AND report_number >= r.report_number
+    )
     ON CONFLICT DO NOTHING RETURNING dev_eui, digest
 """
 
@@ -42,6 +46,21 @@ _SELECT_HISTORY = """
     ) AS bound, LATERAL (
         SELECT coalesce(max(reported_at), start_time) AS since FROM containment_reports
         WHERE dev_eui = c.dev_eui AND reported_at < start_time
+    ) AS history
+"""
+
+# The history begins with the last stored report before `lowest_number`.
+_SELECT_COUNTED_HISTORY = """
+    SELECT dev_eui, ARRAY(
+        SELECT escape::jsonb || jsonb_build_object('incident_id', incident_id) FROM incidents
+        WHERE dev_eui = c.dev_eui AND ended_at >= since AND kind = 'escaped' AND escape IS NOT NULL
+    ), ARRAY(
+        SELECT report FROM containment_reports WHERE dev_eui = c.dev_eui AND report_number >= first_number
+    ) FROM unnest($1::text[], $2::int8[]) AS c (dev_eui, lowest_number), LATERAL (
+        SELECT coalesce(min(report_number), 0) AS first_number, coalesce(min(reported_at), 0) AS since FROM (
+            SELECT * FROM containment_reports WHERE dev_eui = c.dev_eui AND report_number < lowest_number
+            ORDER BY report_number DESC LIMIT 1
+        ) AS preceding_report
     ) AS history
 """
 
@@ -107,22 +126,13 @@ async def record_escapes(
         return set(), []
     await connection.execute(_LOCK_CONTACTS, list(reports))
     new_reports = await _insert_reports(connection, reports)
-    start_times = [min(map(get_earliest_time, new_reports[each]), default=math.inf) for each in reports]
-    escapes: dict[str, list[Escape]] = {}
+    escapes: dict[str, Sequence[Escape]] = {}
     rows: list[dict[str, Any]] = []
     states = []
-    for dev_eui, escape_rows, report_rows in await connection.fetch(
-        _SELECT_HISTORY, list(reports), start_times
-    ):
-        stored_escapes = msgspec.convert(escape_rows, list[Escape])
+    for dev_eui, stored_escapes, log in await _load_logs(connection, new_reports):
         if not new_reports[dev_eui]:
             escapes[dev_eui] = stored_escapes
             continue
-        stored_reports = msgspec.convert(report_rows, list[ContainmentReport])
-        new_digests = {each.digest for each in new_reports[dev_eui]}
-        log = ContainmentLog(
-            stored_escapes, (each for each in stored_reports if each.digest not in new_digests)
-        )
         for report in set(log.add_reports(new_reports[dev_eui])).difference(new_reports[dev_eui]):
             await connection.execute(_UPDATE_REPORT, dev_eui, report.digest, report.reported_at, report)
         escapes[dev_eui] = log.list_escapes()
@@ -138,7 +148,7 @@ async def record_escapes(
     }
 
     def build_event(dev_eui: str, escape: Escape) -> NewEvent:
-        details: dict[str, Any] = {"has_returned": True} if escape.end else {}
+        details: dict[str, Any] = {"has_returned": True} if escape.has_returned else {}
         if position := escape.position or positions.get(dev_eui):
             details["position"] = convert_to_degrees(position)
         return NewEvent(
@@ -177,7 +187,9 @@ async def record_lost_returns(connection: Connection, lost_since: float) -> None
     for dev_eui, escape_row, report_rows in await connection.fetch(
         _SELECT_RECENT_ESCAPES, lost_since - MAX_WEBHOOK_DELAY_S
     ):
-        escape = msgspec.convert(escape_row, Escape)
+        escape = msgspec.convert(escape_row, InferredEscape)
+        if escape.last.report_number is not None:
+            continue  # The next escape count shows what was lost.
         reports = msgspec.convert(report_rows, list[ContainmentReport])
         escape.record_lost_period(lost_since, {each.frame_counter for each in reports})
         rows.append(_describe_escape(dev_eui, escape))
@@ -202,9 +214,34 @@ async def correct_escape_times(
     await connection.execute(_UPSERT_ESCAPES, rows)
 
 
+async def _load_logs(
+    connection: Connection, new_reports: Mapping[str, Sequence[ContainmentReport]]
+) -> list[tuple[str, Sequence[Escape], CountedLog | ContainmentLog]]:
+    """Return each DevEUI with its stored escapes and the part of its log that `new_reports` can change."""
+    lowest_numbers, start_times = {}, {}
+    for dev_eui, reports in new_reports.items():
+        if reports and reports[0].report_number is not None:
+            lowest_numbers[dev_eui] = min(map(get_lowest_number, reports))
+        else:
+            start_times[dev_eui] = min(map(get_earliest_time, reports), default=math.inf)
+    logs: list[tuple[str, Sequence[Escape], CountedLog | ContainmentLog]] = []
+    for query, bounds, escape_type, log_type in (
+        (_SELECT_COUNTED_HISTORY, lowest_numbers, Escape, CountedLog),
+        (_SELECT_HISTORY, start_times, InferredEscape, ContainmentLog),
+    ):
+        rows = await connection.fetch(query, list(bounds), list(bounds.values())) if bounds else ()
+        for dev_eui, escape_rows, report_rows in rows:
+            escapes: list[Any] = [msgspec.convert(row, escape_type) for row in escape_rows]
+            new_digests = {report.digest for report in new_reports[dev_eui]}
+            stored_reports = msgspec.convert(report_rows, list[ContainmentReport])
+            earlier_reports = (report for report in stored_reports if report.digest not in new_digests)
+            logs.append((dev_eui, escapes, log_type(escapes, earlier_reports)))
+    return logs
+
+
 async def _insert_reports(
     connection: Connection, reports: Mapping[str, Sequence[ContainmentReport]]
-) -> defaultdict[str, list[ContainmentReport]]:
+) -> dict[str, list[ContainmentReport]]:
     """Return each collar's reports that were not stored before."""
     rows = [
         {
@@ -212,12 +249,13 @@ async def _insert_reports(
             "digest": report.digest,
             "reported_at": report.reported_at,
             "report": report,
+            "report_number": report.report_number,
         }
         for dev_eui in reports
         for report in reports[dev_eui]
     ]
     inserted_keys = set(map(tuple, await connection.fetch(_INSERT_REPORTS, rows)))
-    new_reports = defaultdict(list)
+    new_reports: dict[str, list[ContainmentReport]] = {dev_eui: [] for dev_eui in reports}
     for dev_eui in reports:
         for report in reports[dev_eui]:
             if (dev_eui, report.digest) in inserted_keys:
@@ -244,7 +282,7 @@ def _describe_escape(dev_eui: str, escape: Escape) -> dict[str, Any]:
     row = {
         "incident_id": escape.incident_id,
         "dev_eui": dev_eui,
-        "started_at": escape.first.reported_at,
+        "started_at": escape.started_at,
         "ended_at": escape.ended_at,
         "version": escape.first.version,
         "position": escape.position,

@@ -69,8 +69,10 @@ async def select_own_reports(
         for report in collar_reports:
             if own_report := _select_own_report(row, due_fence, report, collar_reports):
                 selected.append(own_report)
-            elif _estimate_earliest_time(report, collar_reports) <= (row["ended_at"] or 0) and (
-                event := await _record_former_escape(connection, row, report)
+            elif (
+                not report.change_lag
+                and _estimate_earliest_time(report, collar_reports) <= (row["ended_at"] or 0)
+                and (event := await _record_former_escape(connection, row, report))
             ):
                 events.append(event)
         own_reports[row["dev_eui"]] = selected
@@ -94,6 +96,8 @@ def _select_own_report(
 ) -> ContainmentReport | None:
     if not report.is_escaped:
         return report
+    if report.change_lag and (row["retired_at"] or report.previous_reported_at < row["started_at"]):
+        return None  # The count also rises while a collar is carried from one animal to the next.
     sent_at = _estimate_time(report, reports)
     uncertain_report = structs.replace(report, may_be_carried=True)
     if row["retired_at"] and sent_at > row["retired_at"]:

@@ -115,6 +115,12 @@ _DELETE_INCIDENTS = """
                 SELECT FROM incidents WHERE dev_eui = r.dev_eui AND kind = 'escaped'
                     AND started_at <= r.reported_at AND ended_at >= $2
             )
+        RETURNING dev_eui, report_number
+    ), pruned AS (
+        INSERT INTO pruned_reports AS stored
+        SELECT dev_eui, max(report_number) FROM reports WHERE report_number NOTNULL GROUP BY dev_eui
+        ON CONFLICT (dev_eui) DO UPDATE
+        SET report_number = greatest(excluded.report_number, stored.report_number)
     ), gaps AS (DELETE FROM recording_gaps WHERE ranch_id = $1 AND ended_at < $2)
     DELETE FROM incidents WHERE dev_eui IN (SELECT dev_eui FROM collars WHERE ranch_id = $1) AND ended_at < $2
 """

@@ -43,7 +43,8 @@ async def record_storage_loss(database: Database, ranch_id: str, loss: StorageLo
         spent_version = await ranch.connection.fetchval(
             """
             UPDATE collars
-            SET lost_version = nullif($3, 0), held_versions = '{}', held_fingerprints = '{}', revision = $4
+            SET lost_version = CASE WHEN $7 THEN nullif($3, 0) ELSE lost_version END,
+                held_versions = '{}', held_fingerprints = '{}', revision = $4
             WHERE ranch_id = $1 AND dev_eui = $2 AND retired_at IS NULL AND confirmed_version = $3
                 AND (lost_version IS DISTINCT FROM $3 OR NOT $5)
             RETURNING greatest(stored_version, confirmed_version, $6)
@@ -54,6 +55,7 @@ async def record_storage_loss(database: Database, ranch_id: str, loss: StorageLo
             ranch.revision,
             loss.is_new,
             loss.spent_version,
+            loss.is_proven,
         )
         if spent_version is not None:
             await reissue_plans(ranch, {loss.dev_eui: spent_version})

@@ -15,6 +15,7 @@ Action = Literal[
     "token_revoked",
     "token_reinstated",
     "key_changed",
+    "key_rotation_requested",
     "keys_exported",
     "destination_saved",
     "destination_changed",
