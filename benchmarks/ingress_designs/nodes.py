@@ -62,7 +62,7 @@ proxied_node = ProxiedNode()
 
 
 async def serve_connections(port):
-    status = NodeStatus(f"127.0.0.1:{port}", True, 0, 0, False, 0, [])
+    status = NodeStatus(f"127.0.0.1:{port}", True, 0, 0, False, 0)
     connections = InboundConnections(admission, outcomes, tasks, lambda: status)
 
     async def accept_connection(scope, receive, send):
@@ -71,7 +71,7 @@ async def serve_connections(port):
         await connections.serve_connection(False, receive, send)
 
     async def send_heartbeat():
-        connections.send_status()
+        connections.send_status([], {})
 
     adjust_pace(tasks.start_periodic(send_heartbeat, overload.HEARTBEAT_INTERVAL_S).get_loop())
     config = configure_server(

@@ -7,6 +7,7 @@ import time
 from collections.abc import Sequence
 from functools import lru_cache
 
+from cuesta.ingress.relay import TakeoverRelay, relay_statuses
 from cuesta.service.connections.messages import Hints, NodeStatus
 from cuesta.service.connections.outbound import (
     ConnectionSettings,
@@ -54,6 +55,8 @@ class IngressRouter:
         self._ranch_ids: dict[str, str] = {}
         self._unrouted = WebhookQueue(self._refuse_unrouted)
         self._get_connection = lru_cache(_MAX_CACHED_ROUTE_COUNT)(self._select_connection)
+        self._takeovers = TakeoverRelay(self._get_connection)
+        self._applied_addresses: dict[str, list[str]] = {}  # The `peer_addresses` of each reachable node.
 
     def start_connections(self) -> None:
         self.peers.set_addresses(self._seed_addresses)
@@ -85,17 +88,18 @@ class IngressRouter:
 
     def update_owners(self) -> None:
         self._get_connection.cache_clear()
+        self._takeovers.resend_takeovers()
+        self._update_addresses()
         for webhook in self._unrouted.take_all_webhooks():
             self.route_webhook(webhook)
 
-    def record_status(self, status: NodeStatus) -> None:
-        addresses = set(self._seed_addresses)
-        statuses = [each.status for each in self.peers.connections.values() if each.status]
-        for each in statuses:
-            addresses.update([each.address], each.peer_addresses)
-        self.peers.set_addresses(addresses)
-        for connection in self.peers.connections.values():
-            connection.send_peer_statuses(statuses)
+    def record_heartbeat(self, connection: OutboundConnection, status: NodeStatus) -> None:
+        if connection.peer_addresses is not self._applied_addresses.get(connection.address):
+            self._update_addresses()
+        relay_statuses(connection, self.peers.connections)
+
+    def record_takeovers(self, address: str, ages_s: dict[str, float]) -> None:
+        self._takeovers.record_takeovers(address, ages_s)
 
     def record_hints(self, hints: Hints) -> None:
         self._classifier.update_pending(hints.is_pending)
@@ -105,6 +109,17 @@ class IngressRouter:
         return "; ".join(
             f"{address}: {each.failure_reason}" for address, each in self.peers.connections.items()
         )
+
+    def _update_addresses(self) -> None:
+        """Connect to the seeds, and to every node that a reachable one knows of."""
+        addresses = set(self._seed_addresses)
+        self._applied_addresses = {}
+        for address, connection in self.peers.connections.items():
+            if connection.status:
+                self._applied_addresses[address] = connection.peer_addresses
+                addresses.update([connection.status.address], connection.peer_addresses)
+        if self._applied_addresses:  # Otherwise any of the known nodes can be the first to return.
+            self.peers.set_addresses(addresses)
 
     def _select_connection(self, ranch_id: str) -> OutboundConnection | None:
         """Without a live node, one that is not serving can at least state the reason."""

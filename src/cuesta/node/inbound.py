@@ -3,7 +3,7 @@
 import asyncio
 import inspect
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from math import inf
@@ -20,6 +20,11 @@ from cuesta.service.overload import HEARTBEAT_INTERVAL_S
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.service.webhooks.outcomes import OutcomeCounts
 from cuesta.service.webhooks.webhook import Webhook
+
+
+def _convert_to_ages(use_times: Iterable[tuple[str, float]]) -> dict[str, float]:
+    now = time.monotonic()
+    return {ranch_id: now - used_at for ranch_id, used_at in use_times}
 
 
 class _Connection:
@@ -44,6 +49,15 @@ class _Connection:
             respond = partial(self._answer_webhook, number)
             add_webhook(Webhook(ranch_id, event, priority, respond, now, self.is_peer, return_credit))
         self._received_count += len(request.webhooks)
+
+    def send_status(
+        self, status: NodeStatus, peer_addresses: list[str] | None, takeover_ages_s: dict[str, float]
+    ) -> None:
+        self.response.status = status
+        if peer_addresses is not None and not self.is_peer:
+            self.response.peer_addresses = peer_addresses
+        self.response.takeover_ages_s |= takeover_ages_s
+        self.has_output.set()
 
     async def send_responses(self, send: Send) -> None:
         with suppress(OSError):  # The connection is closed, which its reader learns too.
@@ -89,7 +103,7 @@ class InboundConnections:
         outcomes: OutcomeCounts,
         tasks: BackgroundTasks,
         get_status: Callable[[], NodeStatus],
-        record_status: Callable[[NodeStatus], None] = lambda _: None,
+        record_news: Callable[[Request], None] = lambda _: None,
     ) -> None:
         self.opened_count = 0
         self.late_receipts_reported_at = -inf
@@ -97,7 +111,10 @@ class InboundConnections:
         self._outcomes = outcomes
         self._tasks = tasks
         self._get_status = get_status
-        self._record_status = record_status
+        self._record_news = record_news
+        # The latest values that every connection has received.
+        self._peer_addresses: list[str] = []
+        self._takeover_times: dict[str, float] = {}
         self._connections: set[_Connection] = set()
         self._procedures: dict[str, tuple[Any, Callable[[Any], object]]] = {}
         self._shedding_until = -inf
@@ -110,11 +127,14 @@ class InboundConnections:
         """Let peers call `function`, which may return an awaitable."""
         self._procedures[name] = argument_type, function
 
-    def send_status(self) -> None:
+    def send_status(self, peer_addresses: list[str], takeover_times: dict[str, float]) -> None:
+        """Send the status, and what has changed in the arguments. The times are monotonic, by ranch id."""
         status = self._get_status()
+        new_addresses = None if peer_addresses == self._peer_addresses else peer_addresses
+        ages_s = _convert_to_ages(takeover_times.items() - self._takeover_times.items())
+        self._peer_addresses, self._takeover_times = peer_addresses, takeover_times
         for connection in self._connections:
-            connection.response.status = status
-            connection.has_output.set()
+            connection.send_status(status, new_addresses, ages_s)
 
     def send_hints(self, hints: Hints) -> None:
         """Add `hints` to the next message to each ingress."""
@@ -128,7 +148,8 @@ class InboundConnections:
         self.opened_count += 1
         self._connections.add(connection)
         writer = self._tasks.start(connection.send_responses(send))
-        self.send_status()
+        ages_s = _convert_to_ages(self._takeover_times.items())
+        connection.send_status(self._get_status(), self._peer_addresses, ages_s)
         try:
             while data := (await receive()).get("bytes"):
                 self._handle_request(connection, messages.decode_request(data))
@@ -140,8 +161,7 @@ class InboundConnections:
 
     def _handle_request(self, connection: _Connection, request: Request) -> None:
         now = time.monotonic()
-        for status in request.peer_statuses:
-            self._record_status(status)
+        self._record_news(request)
         connection.admit_webhooks(request, now)
         for call in request.calls:
             self._tasks.start(self._run_call(connection, call))

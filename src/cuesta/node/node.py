@@ -41,8 +41,12 @@ from cuesta.node.webhooks.directory import LOOKUP_PROCEDURE, Directory
 from cuesta.node.webhooks.forwarding import WebhookRouter
 from cuesta.node.webhooks.ingestion import Ingestion
 from cuesta.node.workers.admission import ApiAdmission
-from cuesta.service.connections.messages import PLACEMENT_PROCEDURE, Hints, NodeAddress, NodeStatus
-from cuesta.service.connections.outbound import ConnectionSettings, build_unavailable_error
+from cuesta.service.connections.messages import PLACEMENT_PROCEDURE, Hints, NodeAddress, NodeStatus, Request
+from cuesta.service.connections.outbound import (
+    ConnectionSettings,
+    OutboundConnection,
+    build_unavailable_error,
+)
 from cuesta.service.logs import ThrottledWarning, logger
 from cuesta.service.membership.peers import Peers
 from cuesta.service.overload import (
@@ -119,7 +123,7 @@ class Node:
         self._directory = Directory(database, ranches, peers, tasks)
         self._admission = Admission(self._handle_batch, outcomes, settings.batch_interval_s)
         self.connections = InboundConnections(
-            self._admission, outcomes, tasks, self.get_status, self.record_status
+            self._admission, outcomes, tasks, self.get_status, self._record_news
         )
         self._loop_monitor = LoopMonitor(
             self._admission.queue, self.connections.is_shedding, self._recover_from_pause
@@ -215,10 +219,9 @@ class Node:
             collar_count=collar_count,
             has_clock_skew=self.clock.detect_skew(),
             placement_version=self.peers.placement.version,
-            peer_addresses=list(self.peers.connections),
+            unheard_addresses=self.peers.list_unheard_addresses(),
             reachable_dependencies=self.dependencies.list_reachable(),
             database_round_trip_s=self.dependencies.database_round_trip_s,
-            takeover_ages_s=self.ranches.get_takeover_ages(),
             has_database_clock_stepped=self.clock.has_database_clock_stepped(),
         )
 
@@ -232,22 +235,41 @@ class Node:
         else:  # Peers that are starting too are not live yet. Counting them avoids loading their ranches.
             addresses = [own_address, *self.peers.connections]
         self.ranches.set_placement(self.peers.placement, addresses)
-        self.connections.send_status()
+        self._send_status()
 
-    def record_status(self, status: NodeStatus) -> None:
+    def _send_status(self) -> None:
+        self.connections.send_status(list(self.peers.connections), self.ranches.get_takeover_times())
+
+    def record_heartbeat(self, connection: OutboundConnection, status: NodeStatus) -> None:
+        self._record_status(status)
+
+    def record_takeovers(self, address: str, ages_s: dict[str, float]) -> None:
+        if address != self.settings.node_address:
+            self.ranches.record_takeovers(ages_s)
+
+    def _record_news(self, request: Request) -> None:
+        for status in request.peer_statuses:
+            self._record_status(status)
+        if request.takeover_ages_s:
+            self.ranches.record_takeovers(request.takeover_ages_s)
+
+    def _record_status(self, status: NodeStatus) -> None:
         if status.address != self.settings.node_address:  # An ingress can know this node by two addresses.
             self.clock.record_peer_report(
                 status.address, status.has_clock_skew, status.has_database_clock_stepped
             )
             self.dependencies.record_peer_status(status)
-            self.ranches.record_takeovers(status.takeover_ages_s)
 
     def record_hints(self, hints: Hints) -> None:
         self._classifier.update_pending(hints.is_pending)
 
     def reroute_webhook(self, webhook: Webhook) -> None:
         """`forwarding` sends the webhook to the next owner."""
-        webhook.respond(build_unavailable_error("it is no longer live"))
+        webhook.respond(
+            build_unavailable_error(
+                f"the node is no longer live, and cannot serve ranch {webhook.ranch_id!r}"
+            )
+        )
 
     async def prepare(self) -> None:
         """Migrate the database and load this node's ranches, retrying while the database is unavailable."""
@@ -353,7 +375,7 @@ class Node:
             self.connections.send_hints(hints)
 
     async def _send_heartbeats(self) -> None:
-        self.connections.send_status()
+        self._send_status()
 
     async def _update_placement(self) -> None:
         if self.is_serving and not self._is_impaired and self.ranches.is_store_available:

@@ -3,7 +3,7 @@
 - A change notification loads a ranch's changed collars at once. Polling repairs a missed notification.
 - A copy is stale if another node may have handled the ranch's uplinks since its last complete load: when a
   standby takes over, and after this node was partitioned. It is reloaded before it is used.
-- A peer's status names the ranches that it has taken over, so this holds after an unnoticed partition too.
+- A peer's heartbeat names the ranches that it has taken over, so this holds after an unnoticed partition too.
 - After a pause, that applies only to the ranches that a peer has used. The others continue from their
   revision.
 - If that reload does not finish within `CATCH_UP_TIMEOUT_S`, the stale copy is used. It holds only fences
@@ -29,7 +29,7 @@ from cuesta.node.runtime.ranch_slots import RanchSlots
 from cuesta.protocol.records import CollarRecord, Contact
 from cuesta.reconciler.airtime.gateways import GatewayTable, RanchGateways
 from cuesta.reconciler.ranch import RanchReconciler
-from cuesta.service.connections.messages import Hints
+from cuesta.service.connections.messages import MAX_TAKEOVER_AGE_S, Hints
 from cuesta.service.logs import logger
 from cuesta.service.membership.placement import Placement
 from cuesta.service.overload import CATCH_UP_TIMEOUT_S
@@ -47,7 +47,6 @@ POLL_INTERVAL_S = 1.0
 STANDBY_LOAD_TIME_S = 0.25 * POLL_INTERVAL_S
 # A peer with another view of the live nodes can send the uplinks of a ranch that this node does not own.
 UNOWNED_IDLE_TIMEOUT_S = 5.0
-MAX_TAKEOVER_AGE_S = 3600.0  # A ranch with any reporting collar is used far more often than this.
 
 
 @dataclass(slots=True, eq=False)
@@ -219,17 +218,17 @@ class Ranches:
         use_times = self._get_use_times()
         return [key for key, used_at in use_times.items() if used_at > since or self._ownership.is_owned(key)]
 
-    def get_takeover_ages(self) -> dict[str, float]:
-        """Return the seconds since this node last used each ranch in place of its owner."""
+    def get_takeover_times(self) -> dict[str, float]:
+        """Return the monotonic time at which this node last used each ranch in place of its owner."""
         now = time.monotonic()
         return {
-            ranch_id: now - used_at
+            ranch_id: used_at
             for ranch_id, used_at in self._get_use_times().items()
             if used_at > max(now - MAX_TAKEOVER_AGE_S, 0) and not self._ownership.is_assigned(ranch_id)
         }
 
     def record_takeovers(self, ages_s: dict[str, float]) -> None:
-        """Take note of a peer's `get_takeover_ages`."""
+        """Record the seconds since a peer last used each ranch in place of its owner."""
         now = time.monotonic()
         for ranch_id in ages_s.keys() & self._ranches.keys():
             ranch = self._ranches[ranch_id]

@@ -9,24 +9,25 @@ from cuesta.lorawan.events import NetworkEvent
 from cuesta.service.settings import NODE_ADDRESS_PATTERN
 from cuesta.service.webhooks.webhook import Priority
 
-INGRESS_PATH = "/internal/ingress-1"  # Raise the number after an incompatible change of a message or event.
+INGRESS_PATH = "/internal/ingress-2"  # Raise the number after an incompatible change of a message or event.
 MAX_MESSAGE_BYTES = 2**27  # This is above a whole credit of the largest webhooks.
 PLACEMENT_PROCEDURE = "get_placement"
+MAX_TAKEOVER_AGE_S = 3600.0  # A ranch with any reporting collar is used far more often than this.
 
 NodeAddress = Annotated[str, msgspec.Meta(pattern=NODE_ADDRESS_PATTERN)]
 
 
-class NodeStatus(Struct, frozen=True):
+class NodeStatus(Struct, frozen=True, omit_defaults=True):
+    """A heartbeat. In a healthy cluster, its size does not depend on the number of nodes or ranches."""
+
     address: NodeAddress
     is_serving: bool
     ranch_count: int
     collar_count: int
     has_clock_skew: bool
     placement_version: int
-    peer_addresses: list[NodeAddress]
+    unheard_addresses: list[str] = []  # The known peers whose heartbeats are overdue.
     reachable_dependencies: list[str] = []
-    # These are the seconds since the node last used each ranch that the placement assigns to another owner.
-    takeover_ages_s: dict[str, float] = {}
     has_database_clock_stepped: bool = False
     database_round_trip_s: float = 0.0
 
@@ -66,8 +67,9 @@ class Request(Struct, omit_defaults=True):
     has_late_receipts: bool = False  # Even receipts and escapes are waiting for credit.
     # These are the outcomes of the webhooks that an ingress has answered itself.
     outcome_counts: dict[str, int] = {}
-    # An ingress relays the other nodes' statuses, because the node may be cut off from its peers.
+    # An ingress relays these two, because the node may be cut off from its peers (`ingress.relay`).
     peer_statuses: list[NodeStatus] = []
+    takeover_ages_s: dict[str, float] = {}
 
 
 class Response(Struct, omit_defaults=True):
@@ -80,6 +82,10 @@ class Response(Struct, omit_defaults=True):
     replies: list[Reply] = []
     hints: list[Hints] = []
     status: NodeStatus | None = None
+    # The following accompany a status: in full on a new connection, and then only when they change.
+    peer_addresses: list[NodeAddress] | None = None
+    # The seconds since the node last used each ranch that the placement assigns to another owner.
+    takeover_ages_s: dict[str, float] = {}
 
 
 encode_message = msgspec.msgpack.Encoder().encode

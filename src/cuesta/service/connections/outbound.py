@@ -31,6 +31,8 @@ from cuesta.service.webhooks.webhook import Webhook
 
 _RECONNECT_INTERVAL_S = overload.HEARTBEAT_INTERVAL_S / 2
 _HEARTBEAT_TICK_COUNT = round(overload.HEARTBEAT_INTERVAL_S / overload.TICK_INTERVAL_S)
+# A relayed status then arrives before the peer's last direct one expires, after `SILENCE_TIMEOUT_S`.
+_OVERDUE_SILENCE_S = 2 * overload.HEARTBEAT_INTERVAL_S
 _MAX_COUNTED_TICK_S = 2 * overload.TICK_INTERVAL_S
 
 Result = TypeVar("Result")
@@ -58,6 +60,8 @@ class ConnectionListener(Protocol):
 
     def handle_hints(self, hints: Hints) -> None: ...
 
+    def handle_takeovers(self, address: str, ages_s: dict[str, float]) -> None: ...
+
 
 class OutboundConnection:
     def __init__(
@@ -69,6 +73,7 @@ class OutboundConnection:
     ) -> None:
         self.address = address
         self.status: NodeStatus | None = None  # This is None unless the node is reachable.
+        self.peer_addresses: list[str] = []  # The nodes that this one knew of at its latest status.
         self.failure_reason = "no connection was attempted"
         # If this is true, a server answers at the address but refuses this path and token.
         self.is_rejected = False
@@ -99,6 +104,10 @@ class OutboundConnection:
         """Return whether the node can own ranches."""
         return self.status is not None and self.status.is_serving and self.status.address == self.address
 
+    @property
+    def is_heartbeat_overdue(self) -> bool:
+        return self.status is None or self._silence_s > _OVERDUE_SILENCE_S
+
     def send_webhook(self, webhook: Webhook) -> None:
         if self._queue.length or self._next_number >= self._credit_limit:
             self._queue.add_webhook(webhook)
@@ -110,7 +119,12 @@ class OutboundConnection:
             self._request.outcome_counts[outcome] = self._request.outcome_counts.get(outcome, 0) + added_count
 
     def send_peer_statuses(self, statuses: list[NodeStatus]) -> None:
-        self._request.peer_statuses = [status for status in statuses if status is not self.status]
+        self._request.peer_statuses = statuses
+        self._schedule_send()
+
+    def send_takeover(self, ranch_id: str, age_s: float) -> None:
+        ages_s = self._request.takeover_ages_s
+        ages_s[ranch_id] = min(age_s, ages_s.get(ranch_id, age_s))
 
     def withdraw_webhooks(self) -> list[Webhook]:
         """Return the unsent webhooks and, if the node is unreachable, the unanswered ones."""
@@ -255,6 +269,10 @@ class OutboundConnection:
         for hints in response.hints:
             self._listener.handle_hints(hints)
         if response.status:
+            if response.takeover_ages_s:
+                self._listener.handle_takeovers(response.status.address, response.takeover_ages_s)
+            if response.peer_addresses is not None:
+                self.peer_addresses = response.peer_addresses
             self.status = response.status
             self.is_rejected = self.is_closed_by_host = False
             self.failure_reason = "the node is not serving"

@@ -24,7 +24,9 @@ class PeerListener(Protocol):
     def update_owners(self) -> None:
         """The reachable nodes, the live nodes or the placement have changed."""
 
-    def record_status(self, status: NodeStatus) -> None: ...
+    def record_heartbeat(self, connection: OutboundConnection, status: NodeStatus) -> None: ...
+
+    def record_takeovers(self, address: str, ages_s: dict[str, float]) -> None: ...
 
     def record_hints(self, hints: Hints) -> None: ...
 
@@ -59,6 +61,9 @@ class Peers:
 
     def get_reachable_addresses(self) -> list[str]:
         return list(self._is_live_by_address)
+
+    def list_unheard_addresses(self) -> list[str]:
+        return [address for address, peer in self.connections.items() if peer.is_heartbeat_overdue]
 
     def are_all_silent(self) -> bool:
         """Return whether there are other nodes, and none of their hosts answers."""
@@ -126,12 +131,15 @@ class Peers:
     def handle_hints(self, hints: Hints) -> None:
         self._listener.record_hints(hints)
 
+    def handle_takeovers(self, address: str, ages_s: dict[str, float]) -> None:
+        self._listener.record_takeovers(address, ages_s)
+
     def handle_status(self, connection: OutboundConnection) -> None:
         address, status = connection.address, connection.status
         was_live = self._is_live_by_address.pop(address, None)
         if status:
             self._is_live_by_address[address] = connection.is_live
-            self._listener.record_status(status)
+            self._listener.record_heartbeat(connection, status)
             if status.placement_version > self.placement.version and not self._is_fetching_placement:
                 self._is_fetching_placement = True
                 self._tasks.start(self._fetch_placement(connection))

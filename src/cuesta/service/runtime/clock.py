@@ -127,6 +127,8 @@ class VerifiedClock:
         has_seen_step = self._stepped_at > self._agreement_times.get(address, -inf) - _SETTLING_TIME_S
         weight = 1.25 if has_database_clock_stepped and has_seen_step else 1.0
         self._peer_reports[address] = now + _SETTLING_TIME_S, weight * has_clock_skew
+        if not has_clock_skew:  # Only a vote against the database can create a majority.
+            return
         votes = [vote for expires_at, vote in self._peer_reports.values() if expires_at > now]
         if 2 * sum(votes) > len(votes) + 1:
             self._outvoted_until = now + _SETTLING_TIME_S

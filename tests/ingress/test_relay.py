@@ -1,0 +1,119 @@
+"""An ingress and the inbound connections of several nodes exchange their real messages, without sockets."""
+
+import asyncio
+import time
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from cuesta.ingress.router import IngressRouter
+from cuesta.node.inbound import InboundConnections
+from cuesta.service.connections import messages
+from cuesta.service.connections.messages import NodeStatus
+from cuesta.service.connections.outbound import OutboundConnection
+from cuesta.service.membership.placement import rank_nodes
+from cuesta.service.runtime.tasks import BackgroundTasks
+from cuesta.service.webhooks.outcomes import OutcomeCounts
+
+ADDRESSES = [f"node-{index}:8000" for index in range(12)]
+OWNER, STANDBY, *_ = rank_nodes("ranch", ADDRESSES)
+
+
+class FakeNode:
+    def __init__(self, address, tasks):
+        self.address = address
+        self.unheard_addresses = []
+        self.takeover_times = {}
+        self.requests = []
+        self.responses = []
+        self.is_cut_off = False
+        admission = Mock(credit=1, batch_interval_s=0.0)
+        self.inbound = InboundConnections(admission, None, tasks, self.get_status, self.requests.append)
+
+    def get_status(self):
+        return NodeStatus(self.address, True, 0, 0, False, 0, self.unheard_addresses)
+
+    async def serve_connection(self, connection):
+        queue = asyncio.Queue()
+        connection._websocket = SimpleNamespace(
+            is_open=True, send_message=lambda data: self.is_cut_off or queue.put_nowait({"bytes": data})
+        )
+
+        async def send_response(message):
+            if not self.is_cut_off:
+                self.responses.append(messages.decode_response(message["bytes"]))
+                connection._handle_response(message["bytes"])
+
+        await self.inbound.serve_connection(False, queue.get, send_response)
+
+    def list_takeovers(self):
+        return [ranch_id for request in self.requests for ranch_id in request.takeover_ages_s]
+
+
+@pytest.fixture
+async def cluster(monkeypatch):
+    tasks = BackgroundTasks()
+    nodes = {address: FakeNode(address, tasks) for address in ADDRESSES}
+    monkeypatch.setattr(
+        OutboundConnection, "maintain_connection", lambda self: nodes[self.address].serve_connection(self)
+    )
+    router = IngressRouter(ADDRESSES[:1], None, None, OutcomeCounts())
+    router.peers.set_addresses(ADDRESSES[:1])
+
+    async def exchange_heartbeats():
+        for node in nodes.values():
+            node.requests.clear()
+            node.responses.clear()
+            node.inbound.send_status(list(ADDRESSES), dict(node.takeover_times))
+        for _ in range(20):
+            await asyncio.sleep(0)
+        for connection in router.peers.connections.values():
+            connection._send_request()
+        await asyncio.sleep(0)
+
+    await exchange_heartbeats()
+    yield SimpleNamespace(nodes=nodes, router=router, exchange_heartbeats=exchange_heartbeats)
+    await router.tasks.aclose()
+    await tasks.aclose()
+
+
+async def test_a_healthy_cluster_sends_neither_addresses_nor_statuses_of_other_nodes(cluster):
+    assert sorted(cluster.router.peers.get_live_addresses()) == sorted(ADDRESSES)
+    await cluster.exchange_heartbeats()
+    for node in cluster.nodes.values():
+        assert node.requests == [messages.Request()]
+        assert node.responses == [messages.Response(credit_limit=1, status=node.get_status())]
+
+
+async def test_a_node_gets_the_statuses_of_exactly_the_peers_that_it_does_not_hear(cluster):
+    cluster.nodes[ADDRESSES[0]].unheard_addresses = [*ADDRESSES[1:3], "unknown:8000"]
+    await cluster.exchange_heartbeats()
+    assert [
+        (node.address, status.address)
+        for node in cluster.nodes.values()
+        for request in node.requests
+        for status in request.peer_statuses
+    ] == [(ADDRESSES[0], ADDRESSES[1]), (ADDRESSES[0], ADDRESSES[2])]
+
+
+async def test_a_takeover_is_relayed_once_and_only_to_the_owner(cluster):
+    cluster.nodes[STANDBY].takeover_times = {"ranch": time.monotonic()}
+    for expected_addresses in ([OWNER], []):
+        await cluster.exchange_heartbeats()
+        assert [
+            node.address for node in cluster.nodes.values() if node.list_takeovers()
+        ] == expected_addresses
+
+
+async def test_a_returning_owner_learns_of_a_takeover_although_the_standby_is_now_unreachable(cluster):
+    owner, standby = cluster.nodes[OWNER], cluster.nodes[STANDBY]
+    owner.is_cut_off = True
+    cluster.router.peers.connections[OWNER]._set_unreachable("cut off")
+    standby.takeover_times = {"ranch": time.monotonic()}
+    await cluster.exchange_heartbeats()
+    assert not standby.list_takeovers()
+    owner.is_cut_off, standby.is_cut_off = False, True
+    cluster.router.peers.connections[STANDBY]._set_unreachable("cut off")
+    await cluster.exchange_heartbeats()
+    assert owner.list_takeovers() == ["ranch"]
