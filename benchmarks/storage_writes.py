@@ -67,7 +67,7 @@ async def run_benchmark(database, collar_count):
             for ranch_id in await list_ranches_to_check(database, {ranch.id: START for ranch in ranches}):
                 await check_rollouts(database, ranch_id, START)
         with measure_time("list revisions"):
-            await list_revisions(database)
+            await list_revisions(database, [ranch.id for ranch in ranches])
         with measure_time("empty read with barrier"):
             await database.fetch("SELECT")
     print_durations(f"{len(dev_euis):,} collars in {len(ranches):,} ranches")

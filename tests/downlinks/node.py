@@ -46,7 +46,7 @@ class Node:
             gateway_broker_url=None,
             gateway_broker_urls={},
         )
-        database = SimpleNamespace(add_change_listener=lambda _: None)
+        database = None  # The store's functions are replaced.
         clock = SystemClock()
         server = NetworkServer(settings, tasks, _METRICS)
         server.multicast = world.server

@@ -1,4 +1,4 @@
-"""Makes a real PostgreSQL database follow `VirtualTime`: its clock, locks, timeouts and notifications."""
+"""Makes a real PostgreSQL database follow `VirtualTime`: its clock, locks and timeouts."""
 
 import asyncio
 import re
@@ -7,7 +7,7 @@ from functools import partial, partialmethod
 
 import asyncpg
 
-from cuesta.storage.connection.primary import CHANGE_CHANNEL, WRITE_WAL
+from cuesta.storage.connection.primary import WRITE_WAL
 
 # These objects precede the built-in ones in the search path.
 SCHEMA_SQL = """
@@ -50,10 +50,6 @@ class _Connection(asyncpg.Connection):
     copy_from_table = partialmethod(_run_statement, asyncpg.Connection.copy_from_table)
     copy_to_table = partialmethod(_run_statement, asyncpg.Connection.copy_to_table)
 
-    async def add_listener(self, channel, callback):
-        assert channel == CHANGE_CHANNEL
-        self.database.listeners.append(callback)
-
     def terminate(self):
         self.database.remove_connection(self)
         super().terminate()
@@ -63,7 +59,6 @@ class VirtualDatabase:
     """`connect` replaces `asyncpg.connect`. A statement that waits for a lock lets the clock advance."""
 
     def __init__(self, virtual_time, url):
-        self.listeners = []
         self._virtual_time = virtual_time
         self._url = url
         self._connections = set()
@@ -87,8 +82,8 @@ class VirtualDatabase:
         settings = {name: value for name, value in server_settings.items() if not name.endswith("_timeout")}
         settings["search_path"] += ", virtual, pg_catalog"
         settings["plan_cache_mode"] = "force_generic_plan"  # Planning took most of the server's time.
-        connection = await self._virtual_time.serialize_calls(self._open_connection)(
-            url, server_settings=settings, **keywords
+        connection = await self._virtual_time.serialize_calls(_connect)(
+            url, connection_class=_Connection, server_settings=settings, **keywords
         )
         connection.database = self
         self._connections.add(connection)
@@ -122,11 +117,6 @@ class VirtualDatabase:
                 # This statement and the one that has released its lock end in either order.
                 await asyncio.sleep(latency_s)
 
-    async def _open_connection(self, url, **keywords):
-        connection = await _connect(url, connection_class=_Connection, **keywords)
-        await asyncpg.Connection.add_listener(connection, CHANGE_CHANNEL, self._schedule_notification)
-        return connection
-
     async def _query_monitor(self, query, *arguments):
         async with self._monitor_lock:
             return await self._monitor.fetch(query, *arguments)
@@ -135,14 +125,6 @@ class VirtualDatabase:
         if self._clock_s != int(time.time()):
             self._clock_s = int(time.time())
             await self._query_monitor("SELECT setval('virtual.clock', $1)", self._clock_s)
-
-    def _schedule_notification(self, connection, sender_pid, channel, payload):
-        """Only its sender gets a notification at a known time, which is before the end of the commit."""
-        for listener in self.listeners if sender_pid == connection.get_server_pid() else ():
-            latency_s = self._virtual_time.draw_latency_s()
-            asyncio.get_running_loop().call_later(
-                latency_s, listener, connection, sender_pid, channel, payload
-            )
 
     def _record_release(self, connection):
         """Stop the clock until each blocked statement has ended or is known to be blocked again."""

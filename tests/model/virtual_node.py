@@ -124,6 +124,11 @@ class VirtualNode:
                 contextlib.aclosing(Node(settings, self)) as node,
                 Database(self.database_url, WORKER_POOL_SIZE) as api_database,
             ):
+                api_database.add_change_listener(
+                    lambda ranch_id: asyncio.get_running_loop().call_later(
+                        self._virtual_time.draw_latency_s(), node.announce_change, ranch_id
+                    )
+                )
                 api = _create_api()
                 api.state.context = ApiContext(api_database, settings, node.live_view, node.clock)
                 self._application = NodeApp(node, api)

@@ -1,9 +1,11 @@
 from collections import Counter
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 
-from cuesta.node.membership.balancing import Load, assign_cell, place_ranches, select_move
+from cuesta.node.membership.balancing import Load, apply_moves, place_ranches, select_moves
+from cuesta.service.membership.peers import Peers
 from cuesta.service.membership.placement import Placement
 
 ADDRESSES = [f"10.0.0.{index}:8000" for index in range(8)]
@@ -22,9 +24,9 @@ def create_placement(ranch_ids, addresses):
 def balance_placement(placement, loads, addresses):
     """Return the final placement, and the moves that led to it."""
     moves = []
-    while move := select_move(placement, loads, addresses):
-        moves.append(move)
-        placement = Placement(1, assign_cell(placement.cells, move.cell_id, move.target, move.source))
+    while batch := select_moves(placement, loads, addresses):
+        moves += batch
+        placement = Placement(1, apply_moves(placement.cells, batch, is_complete=True))
     return placement, moves
 
 
@@ -58,7 +60,7 @@ def test_the_traffic_of_a_rollout_does_not_move_its_cells():
     for ranch_id, load in loads.items():
         if placement.cells[ranch_id].addresses[0] == ADDRESSES[0]:
             loads[ranch_id] = Load(5 * load.webhook_rate, load.collar_count, load.collar_count)
-    assert select_move(placement, loads, ADDRESSES[:3]) is None
+    assert select_moves(placement, loads, ADDRESSES[:3]) == []
 
 
 def test_a_failure_moves_only_the_ranches_of_that_node_to_their_standbys():
@@ -77,3 +79,51 @@ def test_a_cell_stays_together_when_both_of_its_nodes_fail():
     )
     survivors = set(ADDRESSES) - set(placement.cells[ranch_ids[0]].addresses)
     assert len({placement.find_nodes(ranch_id, survivors)[0] for ranch_id in ranch_ids}) == 1
+
+
+def test_added_nodes_are_filled_concurrently_and_no_other_cell_moves():
+    loads = draw_loads(1, 600)
+    placement, _ = balance_placement(create_placement(loads, ADDRESSES[:5]), loads, ADDRESSES[:5])
+    batch = select_moves(placement, loads, ADDRESSES)
+    assert sorted(move.target for move in batch) == ADDRESSES[5:]
+    assert len({move.source for move in batch}) == 3
+    placement, moves = balance_placement(placement, loads, ADDRESSES)
+    assert {move.target for move in moves} == set(ADDRESSES[5:])
+    assert compute_peak_ratio(placement, loads, ADDRESSES) < 1.1
+
+
+@pytest.mark.parametrize("live_count", [1, 2, 5, 8])
+def test_the_shortcuts_agree_with_the_full_ranking(live_count):
+    placement = create_placement(draw_loads(1, 100), ADDRESSES)
+    live_addresses = ADDRESSES[:live_count]
+    for ranch_id in draw_loads(1, 130):
+        expected = placement.find_nodes(ranch_id, live_addresses)
+        assert placement.find_owner(ranch_id, live_addresses) == expected[0]
+        holders = {
+            address for address in ADDRESSES if placement.is_held_by(ranch_id, address, live_addresses)
+        }
+        assert holders == set(expected)
+
+
+@pytest.mark.parametrize(
+    ("known_version", "ranch_count", "expected_size"),
+    [(1, 52, 2), (2, 52, 1), (3, 52, 52), (0, 52, 52), (2, 40, 40)],
+    ids=["two behind", "one behind", "lost in a restore", "empty", "ranches removed"],
+)
+def test_an_update_has_only_the_changes_from_a_known_version(known_version, ranch_count, expected_size):
+    def build_table(version, size):
+        return Placement(version, create_placement(draw_loads(1, size), ADDRESSES).cells)
+
+    tables = [
+        Placement(),
+        build_table(1, 50),
+        build_table(2, 51),
+        build_table(3, 60),
+        build_table(4, ranch_count),
+    ]
+    peers = Peers(None, Mock(), None, None)
+    for version in (1, 2, 4):
+        peers.adopt_placement(tables[version])
+    update = peers.build_placement_update(known_version)
+    assert len(update.cells) == expected_size
+    assert tables[known_version].apply_update(update) == tables[4]

@@ -6,9 +6,10 @@ from cuesta.protocol.fence import NO_FENCE, Assignment
 from cuesta.protocol.group_records import RanchGroups
 from cuesta.protocol.records import CollarRecord
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.service.membership.placement import Placement
+from cuesta.service.membership.placement import CellPlacement, Placement
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.storage.delivery.changes import RanchChanges
+from cuesta.storage.errors import StoreUnavailableError
 from tests.support.fences import KEY
 
 
@@ -31,6 +32,7 @@ async def test_a_poll_without_time_for_standby_copies_still_loads_all_owned_ranc
     changes = RanchChanges(1, True, [], [], RanchGroups((), 0))
     monkeypatch.setattr("cuesta.node.ranches.registry.load_ranch", AsyncMock(return_value=changes))
     ownership = Ownership("node:1")
+    ownership.add_ranches(ranch_ids)
     ownership.set_placement(Placement(), ["node:1", "node:2"])
     ranches = Ranches(
         Mock(delivery=DeliverySettings()), database, ownership, BackgroundTasks(), Mock(), Mock()
@@ -40,3 +42,16 @@ async def test_a_poll_without_time_for_standby_copies_still_loads_all_owned_ranc
     assert not any(ranch.is_stale for ranch in ranches.list_owned())
     await ranches.poll_store()
     assert ranches.complete_load_count == len(ranch_ids)
+
+
+async def test_a_poll_reads_only_the_held_ranches_and_those_whose_uplinks_a_peer_sends(monkeypatch):
+    list_revisions = AsyncMock(side_effect=StoreUnavailableError("timed out"))
+    monkeypatch.setattr("cuesta.node.ranches.registry.list_revisions", list_revisions)
+    holders = {"owned": "ab", "standby": "ba", "forwarded": "bc", "other": "cb"}
+    ownership = Ownership("a")
+    cells = {ranch_id: CellPlacement(ranch_id, tuple(addresses)) for ranch_id, addresses in holders.items()}
+    ownership.set_placement(Placement(1, cells), "abc")
+    ranches = Ranches(Mock(delivery=DeliverySettings()), None, ownership, Mock(), Mock(), Mock())
+    ranches.activate("forwarded")
+    await ranches.poll_store()
+    list_revisions.assert_awaited_once_with(None, ["owned", "standby", "forwarded"])

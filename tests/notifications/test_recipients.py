@@ -50,7 +50,9 @@ async def send_messages(ranch, attempt_count=1):
     for _ in range(attempt_count):
         async with ranch.database.write() as connection:
             await connection.execute("UPDATE recipients SET next_attempt_at = now()")
-        await notifier.serve_recipients(await outbox.lease_recipients(ranch.database, 1))
+        await notifier.serve_recipients(
+            await outbox.lease_recipients(ranch.database, [ranch.id], 1), [ranch.id]
+        )
 
 
 async def report_escapes(ranch, collar_index=0, count=1):

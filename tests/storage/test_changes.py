@@ -1,8 +1,11 @@
-import asyncio
+from contextlib import suppress
+from dataclasses import replace
 
 from cuesta.storage.connection.nodes import list_nodes, register_node, remove_node
 from cuesta.storage.contacts.contacts import write_contacts
 from cuesta.storage.delivery.changes import list_revisions
+from cuesta.storage.ranches.ranch_records import RanchNotFoundError
+from cuesta.storage.ranches.transactions import lock_ranch, write_ranch
 from cuesta.storage.registration.registration import (
     retire_collar,
 )
@@ -11,6 +14,7 @@ from tests.support.storage import (
     BULLS,
     COW_1,
     COW_2,
+    FARMER,
     FENCE_A,
     START,
     build_contact,
@@ -33,7 +37,7 @@ async def test_incremental_load_returns_only_changed_collars(database, ranch):
 
     await ranch.acknowledge(BULL_1)
     await write_contacts(database, [build_contact(BULL_1, START)])
-    assert await list_revisions(database) == {ranch.id: changes.revision}
+    assert await list_revisions(database, [ranch.id, "missing"]) == {ranch.id: changes.revision}
 
 
 async def test_held_fences_are_the_latest_distinct_ones(ranch):
@@ -46,13 +50,17 @@ async def test_held_fences_are_the_latest_distinct_ones(ranch):
     assert (await ranch.load_record(COW_2)).held_fences == ()
 
 
-async def test_another_node_is_notified_of_an_edit(open_database, database_url, ranch):
-    notifications = asyncio.Queue()
-    listener = open_database(database_url)
-    listener.add_change_listener(notifications.put_nowait)
-    await list_revisions(listener)
-    await ranch.save("cows", FENCE_A)
-    assert await notifications.get() == ranch.id
+async def test_a_listener_is_called_once_for_a_committed_change_and_not_for_any_other(database, ranch):
+    ranch_ids = []
+    database.add_change_listener(ranch_ids.append)
+    await ranch.save("cows", FENCE_A, submission=replace(FARMER, is_dry_run=True))
+    with suppress(RanchNotFoundError):
+        async with write_ranch(database, ranch.id, START) as locked:
+            await lock_ranch(locked.connection, "missing", START)
+    async with write_ranch(database, ranch.id, START) as locked:
+        await lock_ranch(locked.connection, ranch.id, START)
+        assert ranch_ids == []
+    assert ranch_ids == [ranch.id]
 
 
 async def test_nodes_register_and_leave(database):

@@ -6,11 +6,11 @@ import pytest
 
 from cuesta.node.commits.contact_writes import ContactWrites
 from cuesta.node.commits.first_contacts import FirstContacts
-from cuesta.node.membership.ownership import Ownership
 from cuesta.node.ranches import registry
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.service.runtime.tasks import BackgroundTasks
 from tests.storage.test_observations import CollarDriver
+from tests.support.ownership import create_ownership
 from tests.support.storage import FLEET_KEY
 
 
@@ -25,11 +25,12 @@ async def collar(ranch):
 
 @pytest.fixture
 async def node(database, ranch, collar):
-    database.add_change_listener = Mock()
     tasks = BackgroundTasks()
     settings = Mock(delivery=DeliverySettings(), fleet_key=FLEET_KEY)
     clock, hints = Mock(get_time=lambda ranch_id: ranch.now), Mock(is_pending={})
-    ranches = registry.Ranches(settings, database, Ownership("node:1"), tasks, hints, Mock(), clock)
+    ranches = registry.Ranches(
+        settings, database, create_ownership("node:1", [ranch.id]), tasks, hints, Mock(), clock
+    )
     await ranches.poll_store()
     yield ranches, ContactWrites(database, ranches, FirstContacts(database, ranches, tasks), Mock())
     await tasks.aclose()

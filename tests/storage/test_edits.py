@@ -116,11 +116,11 @@ async def test_expected_version_refers_to_the_target(ranch):
 
 async def test_preview_changes_nothing(database, ranch):
     await ranch.save([COW_1], FENCE_A)
-    revisions = await list_revisions(database)
+    revisions = await list_revisions(database, [ranch.id])
     preview = await ranch.save("cows", FENCE_B, submission=replace(FARMER, is_dry_run=True))
 
     assert (preview.collar_count, preview.warnings[0]["dev_euis"]) == (2, [COW_1])
-    assert await list_revisions(database) == revisions
+    assert await list_revisions(database, [ranch.id]) == revisions
     assert await ranch.list_pending(COW_2) == []
 
 

@@ -4,18 +4,19 @@ from unittest.mock import Mock
 from cuesta.node.commits import first_contacts
 from cuesta.node.commits.contact_writes import ContactWrites
 from cuesta.node.commits.first_contacts import FirstContacts
-from cuesta.node.membership.ownership import Ownership
 from cuesta.node.ranches.registry import Ranches
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.service.runtime.tasks import BackgroundTasks
+from tests.support.ownership import create_ownership
 from tests.support.storage import COW_1, FENCE_A, FLEET_KEY, START, build_contact
 
 
 async def test_periodic_write_counts_as_first_contact_once_earlier_changes_are_loaded(database, ranch):
-    database.add_change_listener = Mock()
     tasks = BackgroundTasks()
     settings = Mock(delivery=DeliverySettings(), fleet_key=FLEET_KEY)
-    ranches = Ranches(settings, database, Ownership("node:1"), tasks, Mock(is_pending={}), Mock())
+    ranches = Ranches(
+        settings, database, create_ownership("node:1", [ranch.id]), tasks, Mock(is_pending={}), Mock()
+    )
     writes = ContactWrites(database, ranches, FirstContacts(database, ranches, tasks), Mock())
 
     async def awaits_first_contact_after_write():
@@ -31,11 +32,11 @@ async def test_periodic_write_counts_as_first_contact_once_earlier_changes_are_l
 
 
 async def test_the_owner_and_the_standby_learn_of_a_first_contact_that_an_edit_preceded(database, ranch):
-    database.add_change_listener = Mock()
     tasks = BackgroundTasks()
     settings = Mock(delivery=DeliverySettings(), fleet_key=FLEET_KEY)
     nodes = [
-        Ranches(settings, database, Ownership(name), tasks, Mock(is_pending={}), Mock()) for name in "ab"
+        Ranches(settings, database, create_ownership(name, [ranch.id]), tasks, Mock(is_pending={}), Mock())
+        for name in "ab"
     ]
     for node in nodes:
         await node.poll_store()

@@ -69,7 +69,10 @@ async def test_restore_sends_nothing_to_a_removed_or_replaced_url(database, ranc
     await put_destination(ranch, "replaced", "new-url")
     await restore_backup(database, tmp_path / "backup.zip", replace=True, fleet_key=FLEET_KEY)
     await append_event(ranch)
-    assert {lease.url for lease in await outbox.lease_recipients(database, 9)} == {"kept-url", "new-url"}
+    assert {lease.url for lease in await outbox.lease_recipients(database, [ranch.id], 9)} == {
+        "kept-url",
+        "new-url",
+    }
 
 
 @pytest.mark.parametrize("is_archive", [True, False])
@@ -87,7 +90,7 @@ async def test_restore_suspends_unknown_destinations_and_keeps_their_events(
         for _ in range(2):
             await restore_backup(database, tmp_path / "backup.zip", replace=True, fleet_key=FLEET_KEY)
     await append_event(ranch)
-    assert await outbox.lease_recipients(database, 9) == []
+    assert await outbox.lease_recipients(database, [ranch.id], 9) == []
     records = await destinations.list_destinations(database, ranch.id, "", 9)
     assert [record.is_suspended for record in records] == [True, True]
     assert (await prune_history(database, HOUR)).event_count == 0
@@ -98,9 +101,16 @@ async def test_restore_suspends_unknown_destinations_and_keeps_their_events(
         )
     await asyncio.to_thread(after_restore.restore_destinations, database_url, ["north/kept"])
     assert "north/removed" in capsys.readouterr().out
-    [lease] = await outbox.lease_recipients(database, 9)
+    [lease] = await outbox.lease_recipients(database, [ranch.id], 9)
     events, _ = await outbox.read_undelivered_events(database, lease, START)
     assert (lease.url, len(events)) == ("kept-url", 1)
+
+
+async def test_a_node_leases_only_the_recipients_of_its_own_ranches(database, ranch):
+    await put_destination(ranch, "ana", "url")
+    await append_event(ranch)
+    assert await outbox.lease_recipients(database, ["other"], 9) == []
+    assert len(await outbox.lease_recipients(database, [ranch.id], 9)) == 1
 
 
 async def test_removed_destination_retains_no_events(database, ranch):
@@ -114,7 +124,7 @@ async def test_removed_destination_retains_no_events(database, ranch):
     assert (await prune_history(database, HOUR)).event_count == 1
     await append_event(ranch)
     await put_destination(ranch, "ana", "url")
-    [lease] = await outbox.lease_recipients(database, 9)
+    [lease] = await outbox.lease_recipients(database, [ranch.id], 9)
     assert lease.cursor == lease.last_sequence
 
 
@@ -139,7 +149,7 @@ async def test_a_recipient_that_has_failed_yields_its_turn_for_a_limited_time(
             WHERE destination_id = 'repaired'""",
             wait_s,
         )
-    assert [lease.url for lease in await outbox.lease_recipients(database, 1)] == [expected_url]
+    assert [lease.url for lease in await outbox.lease_recipients(database, [ranch.id], 1)] == [expected_url]
 
 
 async def test_a_recipient_with_one_failure_precedes_one_that_keeps_failing(database, ranch):
@@ -152,4 +162,4 @@ async def test_a_recipient_with_one_failure_precedes_one_that_keeps_failing(data
             WHERE destination_id = $1""",
             [("hanging", 3, 75), ("working", 1, 0)],
         )
-    assert [lease.url for lease in await outbox.lease_recipients(database, 1)] == ["working-url"]
+    assert [lease.url for lease in await outbox.lease_recipients(database, [ranch.id], 1)] == ["working-url"]

@@ -36,5 +36,5 @@ async def test_tokens_become_people_and_destinations_keep_their_undelivered_even
         assert [(record.person_name, record.has_access) for record in records] == expected
         assert [record.is_withheld for record in records] == [False, False, True]
         assert "ranch_released" in records[0].event_types
-        assert [lease.cursor for lease in await outbox.lease_recipients(database, 9)] == [1, 1, 1]
+        assert [lease.cursor for lease in await outbox.lease_recipients(database, ["north"], 9)] == [1, 1, 1]
         assert [event["sequence"] for event in await list_events(database, EventFilter(), 0, 9)] == [1, 2]

@@ -54,6 +54,7 @@ class IngressRouter:
         # The keys are the DevEUIs of the collars whose URL does not name their ranch.
         self._ranch_ids: dict[str, str] = {}
         self._unrouted = WebhookQueue(self._refuse_unrouted)
+        self._routable_addresses: set[str] = set()
         self._get_connection = lru_cache(_MAX_CACHED_ROUTE_COUNT)(self._select_connection)
         self._takeovers = TakeoverRelay(self._get_connection)
         self._applied_addresses: dict[str, list[str]] = {}  # The `peer_addresses` of each reachable node.
@@ -87,6 +88,10 @@ class IngressRouter:
             self._outcomes.refuse_webhook(error, webhook)
 
     def update_owners(self) -> None:
+        # Without a live node, one that is not serving can at least state the reason.
+        self._routable_addresses = set(
+            self.peers.get_live_addresses() or self.peers.get_reachable_addresses()
+        )
         self._get_connection.cache_clear()
         self._takeovers.resend_takeovers()
         self._update_addresses()
@@ -122,11 +127,9 @@ class IngressRouter:
             self.peers.set_addresses(addresses)
 
     def _select_connection(self, ranch_id: str) -> OutboundConnection | None:
-        """Without a live node, one that is not serving can at least state the reason."""
-        addresses = self.peers.get_live_addresses() or self.peers.get_reachable_addresses()
-        if not addresses:
+        if not self._routable_addresses:
             return None
-        return self.peers.connections[self.peers.placement.find_nodes(ranch_id, addresses)[0]]
+        return self.peers.connections[self.peers.placement.find_owner(ranch_id, self._routable_addresses)]
 
     def _is_rejected(self) -> bool:
         return any(connection.is_rejected for connection in self.peers.connections.values())

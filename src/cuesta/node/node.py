@@ -5,6 +5,7 @@ its ranches to its peers before it closes the port, so a restart fails no reques
 """
 
 import asyncio
+import random
 import time
 import zlib
 from contextlib import suppress
@@ -25,6 +26,7 @@ from cuesta.node.gateways.counter_reads import OVERDUE_READ_INTERVAL_S, CounterR
 from cuesta.node.gateways.followed_logs import FollowedLogs
 from cuesta.node.inbound import InboundConnections
 from cuesta.node.membership import coordinator
+from cuesta.node.membership.cold_start import ColdStart
 from cuesta.node.membership.dependencies import DATABASE, PROBE_INTERVAL_S, Dependencies
 from cuesta.node.membership.ownership import Ownership
 from cuesta.node.observability.gauges import StateCollector, WebhookCollector
@@ -74,6 +76,7 @@ from cuesta.storage.connection.nodes import (
 from cuesta.storage.connection.replication import count_streaming_standbys
 from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.maintenance.schema import list_migration_ids
+from cuesta.storage.ranches.ranch_records import list_ranch_ids
 
 REGISTRATION_INTERVAL_S = 5.0
 REGISTRATION_LIFETIME_S = 3600.0  # A failed node is listed as down for this long, and is then forgotten.
@@ -82,6 +85,7 @@ STARTUP_RETRY_INTERVAL_S = 0.2
 SHUTDOWN_WRITE_TIMEOUT_S = 2.0
 # A node of another schema version does not answer this path, so nothing is forwarded to it.
 PEER_PATH = f"/internal/schema-{zlib.crc32(' '.join(list_migration_ids()).encode()):08x}/peer"
+_SESSION_CHECKER_COUNT = 4  # About this many nodes look for abandoned sessions in each interval.
 _CONNECT_PROCEDURE = "connect_peer"
 _USED_RANCHES_PROCEDURE = "list_recently_used"
 
@@ -102,6 +106,7 @@ class Node:
         self.dependencies = Dependencies(tasks)
         self._store_monitor = StoreMonitor(database, settings, metrics)
         self._ownership = ownership = Ownership(settings.node_address)
+        self._cold_start = ColdStart()
         self._hints = Hints()
         self._classifier = Classifier()
         outcomes = OutcomeCounts()
@@ -185,6 +190,8 @@ class Node:
             self._admission.add_webhook,
             outcomes,
         )
+        self.list_held_ranch_ids = ownership.list_held
+        database.add_change_listener(self.announce_change)
         self._add_procedures()
         self._health_monitor = RanchHealthMonitor(database, ranches, self.clock)
         metrics.registry.register(self._health_monitor)
@@ -195,7 +202,8 @@ class Node:
 
     def _add_procedures(self) -> None:
         add_procedure = self.connections.add_procedure
-        add_procedure(PLACEMENT_PROCEDURE, None, lambda _: self.peers.placement)
+        add_procedure(PLACEMENT_PROCEDURE, int, self.peers.build_placement_update)
+        add_procedure(coordinator.UPDATE_PROCEDURE, None, lambda _: self._coordinator.request_update())
         add_procedure(coordinator.LOAD_PROCEDURE, None, lambda _: self._coordinator.build_load_report())
         add_procedure(
             _CONNECT_PROCEDURE, NodeAddress, lambda address: self.peers.add_address(address).connect_now()
@@ -207,14 +215,14 @@ class Node:
         add_procedure(SURVEY_PROCEDURE, str, self.live_view.build_survey)
 
     @property
-    def _is_impaired(self) -> bool:
+    def _is_unhealthy(self) -> bool:
         return self._has_clock_fault or bool(self.dependencies.missing_names)
 
     def get_status(self) -> NodeStatus:
         ranch_count, collar_count = self.ranches.owned_counts
         return NodeStatus(
             address=self.settings.node_address,
-            is_serving=self.is_serving and not self._is_impaired,
+            is_serving=self.is_serving and not self._is_unhealthy,
             ranch_count=ranch_count,
             collar_count=collar_count,
             has_clock_skew=self.clock.detect_skew(),
@@ -228,12 +236,13 @@ class Node:
     def update_owners(self) -> None:
         own_address = self.settings.node_address
         addresses = self.peers.get_live_addresses()
-        if self._is_draining or self._is_impaired:
+        self._cold_start.update_awaited(addresses)
+        if self._is_draining or self._is_unhealthy:
             addresses = addresses or [own_address]
         elif self.is_serving:
-            addresses.append(own_address)
+            addresses += own_address, *self._cold_start.awaited_addresses
         else:  # Peers that are starting too are not live yet. Counting them avoids loading their ranches.
-            addresses = [own_address, *self.peers.connections]
+            addresses = [own_address, *self.peers.connections, *self._cold_start.awaited_addresses]
         self.ranches.set_placement(self.peers.placement, addresses)
         self._send_status()
 
@@ -252,6 +261,8 @@ class Node:
             self._record_status(status)
         if request.takeover_ages_s:
             self.ranches.record_takeovers(request.takeover_ages_s)
+        for ranch_id in request.changed_ranch_ids:
+            self.ranches.handle_notification(ranch_id)
 
     def _record_status(self, status: NodeStatus) -> None:
         if status.address != self.settings.node_address:  # An ingress can know this node by two addresses.
@@ -259,6 +270,14 @@ class Node:
                 status.address, status.has_clock_skew, status.has_database_clock_stepped
             )
             self.dependencies.record_peer_status(status)
+
+    def announce_change(self, ranch_id: str) -> None:
+        """Notify the holders of a ranch that this node or one of its workers has changed."""
+        holders = self._ownership.find_holders(ranch_id)
+        for address in self.peers.connections.keys() & holders:
+            self.peers.connections[address].send_change(ranch_id)
+        if self.settings.node_address in holders:
+            self.ranches.handle_notification(ranch_id)
 
     def record_hints(self, hints: Hints) -> None:
         self._classifier.update_pending(hints.is_pending)
@@ -282,16 +301,27 @@ class Node:
                 await self.clock.measure_skew(self.database)
                 await self._exchange_registrations()
                 await self._coordinator.load_placement()
-                self.update_owners()
-                await self._links.load_cells()
                 await self._leases.renew_reserve()
-                await self.ranches.poll_store()
+                await self._load_ranches()
                 if self.ranches.is_store_available:
                     await self.peers.connect_now()
                     return
             except StoreUnavailableError as error:
                 warning.log(reason=str(error))
             await asyncio.sleep(STARTUP_RETRY_INTERVAL_S)
+
+    async def _load_ranches(self) -> None:
+        await self.peers.connect_now()
+        # A node that stops removes its registration, and one that is starting may not have renewed it yet.
+        placed = {address for cell in self.peers.placement.cells.values() for address in cell.addresses}
+        self._cold_start.begin(placed - {self.settings.node_address}, self.peers.get_live_addresses())
+        self.update_owners()
+        self._ownership.add_ranches(await list_ranch_ids(self.database))
+        await self.ranches.poll_store()
+        await self._exchange_registrations()
+        self._cold_start.finish_loading(self.peers.connections, self.ranches.owned_counts[1])
+        self.update_owners()
+        await self.ranches.poll_store()
 
     async def join_cluster(self) -> None:
         """Call once the port is open."""
@@ -364,6 +394,8 @@ class Node:
         self._loop_monitor.record_tick()
         self._admission.adjust_pace(self._loop_monitor.is_overloaded)
         self.peers.check_connections()
+        if self.is_serving and self._cold_start.is_overdue():
+            self.update_owners()
         self.ranches.may_be_isolated = self.dependencies.is_unreachable(DATABASE) and not all(
             each.status for each in self.peers.connections.values()
         )
@@ -378,7 +410,7 @@ class Node:
         self._send_status()
 
     async def _update_placement(self) -> None:
-        if self.is_serving and not self._is_impaired and self.ranches.is_store_available:
+        if self.is_serving and not self._is_unhealthy and self.ranches.is_store_available:
             await self._coordinator.update_placement()
 
     def _recover_from_pause(self, pause_s: float) -> None:
@@ -419,7 +451,7 @@ class Node:
             return
         dependencies = self.dependencies
         dependencies.start_probe(DATABASE, self._probe_database)
-        self.network_server.add_probes(self._ownership.list_ranch_ids())
+        self.network_server.add_probes(self._ownership.take_new_ranch_ids())
         for name, probe in self.network_server.probes.items():
             dependencies.start_probe(name, probe.is_reachable)
         previous_names = set(dependencies.missing_names)
@@ -441,7 +473,11 @@ class Node:
         return can_commit and (self._loop_monitor.is_busy or not self.dependencies.has_slow_database_link())
 
     async def _terminate_abandoned_sessions(self) -> None:
-        if self.peers.connections:
+        """The statement reads every session, so the nodes of a large cluster take turns at random."""
+        if (
+            self.peers.connections
+            and random.random() * len(self.peers.get_live_addresses()) < _SESSION_CHECKER_COUNT
+        ):
             with suppress(StoreUnavailableError):
                 await terminate_abandoned_sessions(self.database)
 

@@ -56,7 +56,8 @@ class NetworkServer:
         self._queues = QueueClient(dialect, url, ranch_urls, key, ENQUEUE_TIMEOUT_S)
         self.probes: dict[str, ServerProbe] = {}  # The key is a name that is the same on every node.
         self._probed_urls: set[str] = set()
-        self._configured_ranch_ids = sorted(ranch_urls)
+        self._configured_ranch_ids = ranch_urls.keys()
+        self._unprobed_ranch_ids = sorted(ranch_urls)
         self._has_host_per_ranch = "{" in urlsplit(url or "").netloc
         self._create_probe = partial(ServerProbe, dialect, key=key)
         # Group frames go through the broker, without the server's knowledge.
@@ -95,12 +96,13 @@ class NetworkServer:
     def get_url(self, ranch_id: str) -> str | None:
         return self._queues.get_url(ranch_id)
 
-    def add_probes(self, ranch_ids: Iterable[str]) -> None:
+    def add_probes(self, new_ranch_ids: Iterable[str]) -> None:
         """Add one probe for each host. Nodes can reach a server by different addresses."""
         first_ranch_ids: dict[str, str] = {}
-        for ranch_id in (*self._configured_ranch_ids, *ranch_ids):
+        for ranch_id in (*self._unprobed_ranch_ids, *new_ranch_ids):
             if url := self.get_url(ranch_id):
                 first_ranch_ids.setdefault(url, ranch_id)
+        self._unprobed_ranch_ids = []
         for url, ranch_id in first_ranch_ids.items():
             if (host_url := urljoin(url, "/").rstrip("/")) not in self._probed_urls:
                 self._probed_urls.add(host_url)

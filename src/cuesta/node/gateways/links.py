@@ -1,6 +1,5 @@
 """Stores which gateways hear this node's ranches, and loads what other nodes have stored."""
 
-import asyncio
 import time
 from math import inf
 
@@ -9,7 +8,6 @@ from cuesta.node.gateways.expiry import remove_old_links, remove_unlinked_gatewa
 from cuesta.node.membership.coordinator import Coordinator
 from cuesta.node.ranches.registry import Ranches
 from cuesta.reconciler.airtime.gateways import GatewayLink
-from cuesta.service.membership.cells import assign_cells
 from cuesta.storage.connection.database import Database
 from cuesta.storage.gateways import links
 
@@ -31,8 +29,6 @@ class GatewayLinks:
         # These are the time and the link count of each ranch's latest write.
         self._writes: dict[str, tuple[float, int]] = {}
         self._owned_since: dict[str, float] = {}
-        self._link_revision: object = None  # This is the revision of the loaded cells.
-        self._cell_lock = asyncio.Lock()
         self._polled_at = 0.0  # These two times are on the monotonic clock.
         self._next_expiry_at = 0.0
 
@@ -61,23 +57,16 @@ class GatewayLinks:
                 await links.delete_excess_links(self._database, ranch_id)
         self._writes |= writes
         if has_new_link and is_shared:
-            await self.load_cells()
+            await self._coordinator.announce_shared_gateway()
 
     async def write_new_links(self) -> None:
         await self.write_contacts(min_interval_s=inf)
-
-    async def load_cells(self) -> None:
-        async with self._cell_lock:
-            revision = await links.fetch_link_revision(self._database)
-            if revision != self._link_revision:
-                await self._coordinator.set_cells(assign_cells(await links.list_neighbours(self._database)))
-                self._link_revision = revision
 
     async def poll_store(self) -> None:
         times = {ranch.ranch_id: self._clock.get_time(ranch.ranch_id) for ranch in self._ranches.list_owned()}
         await self.write_contacts()
         await self._remove_old_gateways()
-        await asyncio.gather(self.load_cells(), self._load_gateways(list(times.keys() - self._owned_since)))
+        await self._load_gateways(list(times.keys() - self._owned_since))
         previous_poll_at = self._polled_at
         self._polled_at = time.monotonic()
         if self._polled_at > previous_poll_at + _MAX_POLL_GAP_S:

@@ -39,9 +39,9 @@ class Move(NamedTuple):
 
 
 def place_ranches(
-    placement: Placement, ranch_ids: Iterable[str], cell_ids: Mapping[str, str], addresses: Collection[str]
+    placement: Placement, ranch_ids: Collection[str], cell_ids: Mapping[str, str], addresses: Collection[str]
 ) -> dict[str, CellPlacement]:
-    """Return the table's cells with each of `ranch_ids` in its cell. A new cell stays where it hashes to.
+    """Return the cell of each of `ranch_ids`. A new cell stays where it hashes to.
 
     `cell_ids` has the ranches that share a gateway. A cell's id is that of one of its ranches.
     """
@@ -54,20 +54,24 @@ def place_ranches(
         elif known.cell_id != cell_id:
             known = cells[cell_id] = CellPlacement(cell_id, known.addresses)
         cells[ranch_id] = known
-    return cells
+    return {ranch_id: cells[ranch_id] for ranch_id in ranch_ids}
 
 
-def assign_cell(
-    cells: Mapping[str, CellPlacement], cell_id: str, owner: str, standby: str
+def apply_moves(
+    cells: Mapping[str, CellPlacement], moves: Iterable[Move], is_complete: bool
 ) -> dict[str, CellPlacement]:
-    assigned = CellPlacement(cell_id, (owner, standby))
-    return {ranch_id: assigned if cell.cell_id == cell_id else cell for ranch_id, cell in cells.items()}
+    """Make each target the standby of its cell or, if `is_complete`, the owner."""
+    moved = {
+        cell_id: CellPlacement(cell_id, (target, source) if is_complete else (source, target))
+        for cell_id, source, target in moves
+    }
+    return {ranch_id: moved.get(cell.cell_id, cell) for ranch_id, cell in cells.items()}
 
 
-def select_move(
+def select_moves(
     placement: Placement, ranch_loads: Mapping[str, Load], live_addresses: Collection[str]
-) -> Move | None:
-    """Return the move of one cell to the least busy node, or None if the load is balanced.
+) -> list[Move]:
+    """Return moves to the least busy nodes, with no node in two of them, or none if the load is balanced.
 
     Every move reduces the variance of the nodes' loads, so moves end unless the loads change.
     """
@@ -75,23 +79,40 @@ def select_move(
     cell_loads: dict[str, defaultdict[str, Load]] = {address: defaultdict(Load) for address in node_loads}
     for ranch_id, load in ranch_loads.items():
         if cell := placement.cells.get(ranch_id):
-            owner = placement.find_nodes(ranch_id, node_loads)[0]
+            owner = placement.find_owner(ranch_id, node_loads)
             node_loads[owner].add_load(load)
             cell_loads[owner][cell.cell_id].add_load(load)
-    mean_rate = sum(load.webhook_rate for load in node_loads.values()) / len(node_loads)
+    rates = {address: load.webhook_rate for address, load in node_loads.items()}
+    mean_rate = sum(rates.values()) / len(rates)
     mean_collar_count = sum(load.collar_count for load in node_loads.values()) / len(node_loads)
-    target, *sources = sorted(node_loads, key=lambda address: node_loads[address].webhook_rate)
-    is_underfilled = node_loads[target].collar_count < _UNDERFILLED_RATIO * mean_collar_count
-    for source in reversed(sources):
-        difference = node_loads[source].webhook_rate - node_loads[target].webhook_rate
-        if difference <= max(LOAD_TOLERANCE * mean_rate, MIN_LOAD_DIFFERENCE):
+    tolerance = max(LOAD_TOLERANCE * mean_rate, MIN_LOAD_DIFFERENCE)
+    addresses = sorted(rates, key=rates.__getitem__)
+    moves: list[Move] = []
+    # A further target is below the mean, because any other would later pass its new cell on.
+    while addresses and (not moves or rates[addresses[0]] < mean_rate - tolerance / 2):
+        target = addresses.pop(0)
+        is_underfilled = node_loads[target].collar_count < _UNDERFILLED_RATIO * mean_collar_count
+        for source in reversed(addresses):
+            difference = rates[source] - rates[target]
+            if difference > tolerance and (
+                cell_id := _select_cell(cell_loads[source], difference, is_underfilled)
+            ):
+                moves.append(Move(cell_id, source, target))
+                addresses.remove(source)
+                break
+        else:
             break
-        # Each has the difference that would remain. A move must remove at least a hundredth of it.
-        candidates = [
+    return moves
+
+
+def _select_cell(cell_loads: Mapping[str, Load], difference: float, may_be_busy: bool) -> str | None:
+    """Return the cell whose move leaves the least of `difference`, if it removes at least a hundredth."""
+    remainder, cell_id = min(
+        (
             (abs(difference - 2 * load.webhook_rate), cell_id)
-            for cell_id, load in cell_loads[source].items()
-            if load.is_quiet or is_underfilled
-        ]
-        if candidates and (best := min(candidates))[0] < 0.99 * difference:
-            return Move(best[1], source, target)
-    return None
+            for cell_id, load in cell_loads.items()
+            if load.is_quiet or may_be_busy
+        ),
+        default=(difference, None),
+    )
+    return cell_id if remainder < 0.99 * difference else None

@@ -1,28 +1,33 @@
-"""Measures the load of each ranch, and keeps the placement table complete and balanced.
+"""Finds new ranches and cells, measures their load, and keeps the placement table complete and balanced.
 
 The live node with the lowest address does this. Each write names the version that it replaces, so two nodes
 that both take that role cannot undo each other's changes unseen.
 """
 
-import asyncio
 import time
+from contextlib import suppress
 
 import msgspec
 from msgspec import Struct
 
-from cuesta.node.membership.balancing import Load, Move, assign_cell, place_ranches, select_move
+from cuesta.node.membership.balancing import Load, Move, apply_moves, place_ranches, select_moves
 from cuesta.node.membership.ownership import Ownership
 from cuesta.node.ranches.registry import Ranches
+from cuesta.service.connections.outbound import CallError
 from cuesta.service.logs import logger
+from cuesta.service.membership.cells import assign_cells
 from cuesta.service.membership.peers import Peers
 from cuesta.service.membership.placement import CellPlacement, Placement
-from cuesta.service.overload import SILENCE_TIMEOUT_S
+from cuesta.service.overload import LOOKUP_TIMEOUT_S, SILENCE_TIMEOUT_S
 from cuesta.service.runtime.loop_monitor import LoopMonitor
 from cuesta.storage.connection.database import Database
 from cuesta.storage.connection.nodes import fetch_placement, replace_placement
+from cuesta.storage.gateways.links import fetch_link_revision, list_neighbours
+from cuesta.storage.ranches.ranch_records import list_ranch_ids
 
 LOAD_PROCEDURE = "build_load_report"
-UPDATE_INTERVAL_S = 0.5  # At most one cell moves in each interval.
+UPDATE_PROCEDURE = "request_placement_update"
+UPDATE_INTERVAL_S = 0.5  # A node gains or loses at most one cell in each interval.
 _MEASUREMENT_INTERVAL_S = 2.0
 _RATE_TIME_CONSTANT_S = 300.0  # Every collar reports within this time, which also gives the first estimate.
 _RETURN_TIMEOUT_S = 60.0  # A node that returns within this time, as after a restart, finds no cell moved.
@@ -36,8 +41,7 @@ class RanchCounts(Struct, frozen=True, array_like=True, gc=False):
 
 class LoadReport(Struct, frozen=True):
     duration_s: float
-    # After an overload or a pause, this is true and the counts do not show the normal load.
-    was_disturbed: bool
+    had_overload_or_pause: bool  # The counts then do not show the normal load.
     ranches: dict[str, RanchCounts]
 
 
@@ -56,13 +60,15 @@ class Coordinator:
         self._peers = peers
         self._loop_monitor = loop_monitor
         self._cell_ids: dict[str, str] = {}
+        self._link_revision: object = None  # The revision from which `_cell_ids` was computed.
         self._loads: dict[str, Load] = {}
         self._unconfirmed_reports: list[LoadReport] = []
-        self._prepared_move: Move | None = None
+        self._prepared_moves: list[Move] = []
+        self._measured_addresses = {ownership.own_address}
         self._live_addresses: set[str] = set()
         self._reported_at = self._measured_at = time.monotonic()
         self._frozen_until = 0.0
-        self._write_lock = asyncio.Lock()
+        self._is_update_requested = True
 
     async def load_placement(self) -> None:
         if stored := await fetch_placement(self._database, self._peers.placement.version):
@@ -71,11 +77,17 @@ class Coordinator:
                 Placement(version, msgspec.json.decode(cells, type=dict[str, CellPlacement]))
             )
 
-    async def set_cells(self, cell_ids: dict[str, str]) -> None:
-        """Unite ranches that were found to share a gateway, without waiting for the coordinating node."""
-        self._cell_ids = cell_ids
-        async with self._write_lock:
-            await self._write_cells(self._place_ranches(list(cell_ids)))
+    def request_update(self) -> None:
+        """Look for new cells in the next interval, without waiting for the next measurement."""
+        self._is_update_requested = True
+
+    async def announce_shared_gateway(self) -> None:
+        address = min([self._ownership.own_address, *self._peers.get_live_addresses()])
+        if address == self._ownership.own_address:
+            self.request_update()
+        else:
+            with suppress(CallError):
+                await self._peers.call(address, UPDATE_PROCEDURE, None, object, LOOKUP_TIMEOUT_S)
 
     def build_load_report(self) -> LoadReport:
         previous_report_at = self._reported_at
@@ -88,8 +100,8 @@ class Coordinator:
                     ranch.webhook_count, reconciler.collar_count, reconciler.pending_count
                 )
             ranch.webhook_count = 0
-        was_disturbed = self._loop_monitor.disturbed_at >= previous_report_at
-        return LoadReport(self._reported_at - previous_report_at, was_disturbed, counts)
+        had_overload_or_pause = self._loop_monitor.disturbed_at >= previous_report_at
+        return LoadReport(self._reported_at - previous_report_at, had_overload_or_pause, counts)
 
     async def update_placement(self) -> None:
         """A cell moves in two steps: its next owner first becomes its standby, and so loads it."""
@@ -98,40 +110,41 @@ class Coordinator:
         live_addresses = {own_address, *self._peers.get_live_addresses()}
         if self._live_addresses - live_addresses:
             self._frozen_until = now + _RETURN_TIMEOUT_S
-            self._prepared_move = None
+            self._prepared_moves = []
         self._live_addresses = live_addresses
         if own_address != min(live_addresses):
-            self._prepared_move = None
+            self._prepared_moves = []
             return
         if now > self._measured_at + _MEASUREMENT_INTERVAL_S:
             self._measured_at = now
             await self._measure_loads()
-        elif self._prepared_move is None:
+        elif not self._prepared_moves and not self._is_update_requested:
             return
-        async with self._write_lock:
-            cells = self._place_ranches(self._ownership.list_ranch_ids())
-            if completed := self._prepared_move:
-                cells = assign_cell(
-                    cells, completed.cell_id, owner=completed.target, standby=completed.source
-                )
-            self._prepared_move = move = None
-            if now > self._frozen_until and (
-                move := select_move(Placement(cells=cells), self._loads, live_addresses)
-            ):
-                cells = assign_cell(cells, move.cell_id, owner=move.source, standby=move.target)
-            if await self._write_cells(cells):
-                self._prepared_move = move
-                if completed:
-                    logger.info("cell_moved", **completed._asdict())
+        self._is_update_requested = False
+        completed, self._prepared_moves = self._prepared_moves, []
+        placement = self._peers.placement  # It precedes the list of ranches, so a missing one is deleted.
+        cells = apply_moves(await self._place_ranches(placement), completed, is_complete=True)
+        moves = []
+        # A node that has never reported would seem idle.
+        if now > self._frozen_until and live_addresses <= self._measured_addresses:
+            moves = select_moves(Placement(cells=cells), self._loads, live_addresses)
+        if await self._write_cells(placement, apply_moves(cells, moves, is_complete=False)):
+            self._prepared_moves = moves
+            for move in completed:
+                logger.info("cell_moved", **move._asdict())
 
-    def _place_ranches(self, ranch_ids: list[str]) -> dict[str, CellPlacement]:
+    async def _place_ranches(self, placement: Placement) -> dict[str, CellPlacement]:
+        link_revision = await fetch_link_revision(self._database)
+        if link_revision != self._link_revision:
+            self._cell_ids = assign_cells(await list_neighbours(self._database))
+            self._link_revision = link_revision
+        ranch_ids = await list_ranch_ids(self._database)
         # A node that is still starting gets its share of new ranches too.
-        addresses = [self._ownership.own_address, *self._peers.connections]
-        return place_ranches(self._peers.placement, ranch_ids, self._cell_ids, addresses)
+        addresses = {self._ownership.own_address, *self._peers.connections}
+        return place_ranches(placement, ranch_ids, self._cell_ids, addresses)
 
-    async def _write_cells(self, cells: dict[str, CellPlacement]) -> bool:
-        """Return False if another node has changed the table meanwhile."""
-        placement = self._peers.placement
+    async def _write_cells(self, placement: Placement, cells: dict[str, CellPlacement]) -> bool:
+        """Return False if another node has replaced `placement` meanwhile."""
         if cells == placement.cells:
             return True
         version = await replace_placement(self._database, placement.version, msgspec.json.encode(cells))
@@ -144,6 +157,7 @@ class Coordinator:
     async def _measure_loads(self) -> None:
         """An overload is detected with a delay, so a report counts once the next is normal too."""
         replies = await self._peers.call_reachable(LOAD_PROCEDURE, None, LoadReport, SILENCE_TIMEOUT_S)
+        self._measured_addresses |= replies.keys()
         reports = [self.build_load_report(), *replies.values()]
         for report in reports:
             for ranch_id, counts in report.ranches.items():
@@ -152,7 +166,7 @@ class Coordinator:
                 load.webhook_rate = max(0.0, load.webhook_rate + added_rate)
                 load.collar_count = counts.collar_count
                 load.pending_count = counts.pending_count
-        if any(report.was_disturbed for report in reports):
+        if any(report.had_overload_or_pause for report in reports):
             self._unconfirmed_reports = []
             return
         for report in self._unconfirmed_reports:

@@ -1,6 +1,6 @@
 """This node's view of each ranch's acting owner and standby: the placement table, less the failed nodes."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 
 from cuesta.service.membership.placement import Placement
 
@@ -10,39 +10,56 @@ class Ownership:
         self.own_address = own_address
         self._placement = Placement()
         self._live_addresses = frozenset([own_address])
-        self._nodes_by_ranch: dict[str, list[str]] = {}
+        self._owners: dict[str, str] = {}  # This has every known ranch.
+        self._held_ranch_ids: set[str] = set()
+        self._new_ranch_ids: set[str] = set()
 
     def set_placement(self, placement: Placement, live_addresses: Iterable[str]) -> None:
+        """A node learns of the ranches that it does not hold from `placement`."""
         previous_cells = self._placement.cells
         previous_addresses = self._live_addresses
         self._placement = placement
         self._live_addresses = frozenset(live_addresses)
         has_same_nodes = self._live_addresses == previous_addresses
-        for ranch_id in self._nodes_by_ranch:
-            if not has_same_nodes or placement.cells.get(ranch_id) != previous_cells.get(ranch_id):
-                self._nodes_by_ranch[ranch_id] = placement.find_nodes(ranch_id, self._live_addresses)
+        for ranch_id in self._owners:
+            if not has_same_nodes or placement.cells.get(ranch_id) is not previous_cells.get(ranch_id):
+                self._update_ranch(ranch_id)
+        self.add_ranches(placement.cells.keys() - self._owners.keys())
 
-    def add_ranch(self, ranch_id: str) -> None:
-        if ranch_id not in self._nodes_by_ranch:
-            self._nodes_by_ranch[ranch_id] = self._placement.find_nodes(ranch_id, self._live_addresses)
+    def add_ranch(self, ranch_id: str) -> str:
+        """Return the owner's address."""
+        if ranch_id not in self._owners:
+            self._update_ranch(ranch_id)
+            self._new_ranch_ids.add(ranch_id)
+        return self._owners[ranch_id]
 
-    def add_ranches(self, ranch_ids: Collection[str]) -> None:
-        for ranch_id in ranch_ids - self._nodes_by_ranch.keys():
+    def add_ranches(self, ranch_ids: Iterable[str]) -> None:
+        for ranch_id in ranch_ids:
             self.add_ranch(ranch_id)
 
     def remove_ranch(self, ranch_id: str) -> None:
-        self._nodes_by_ranch.pop(ranch_id, None)
+        self._owners.pop(ranch_id, None)
+        self._held_ranch_ids.discard(ranch_id)
+        self._new_ranch_ids.discard(ranch_id)
+
+    def take_new_ranch_ids(self) -> list[str]:
+        """Return the ranches that have become known since the previous call."""
+        ranch_ids, self._new_ranch_ids = self._new_ranch_ids, set()
+        return sorted(ranch_ids)
 
     def list_ranch_ids(self) -> list[str]:
-        return list(self._nodes_by_ranch)
+        return list(self._owners)
 
     def get_owner(self, ranch_id: str) -> str | None:
         """Return the owner's address, or None for an unknown ranch."""
-        nodes = self._nodes_by_ranch.get(ranch_id)
-        return nodes[0] if nodes else None
+        return self._owners.get(ranch_id)
+
+    def find_holders(self, ranch_id: str) -> list[str]:
+        """Return the addresses of the acting owner and standby, also for an unknown ranch."""
+        return self._placement.find_nodes(ranch_id, self._live_addresses)
 
     def is_owned(self, ranch_id: str) -> bool:
-        return self.get_owner(ranch_id) == self.own_address
+        return self._owners.get(ranch_id) == self.own_address
 
     def is_assigned(self, ranch_id: str) -> bool:
         """Return whether this node owns the ranch while every node is live."""
@@ -51,9 +68,15 @@ class Ownership:
 
     def is_held(self, ranch_id: str) -> bool:
         """Return whether this node is the ranch's owner or its standby."""
-        return self.own_address in self._nodes_by_ranch.get(ranch_id, ())
+        return ranch_id in self._held_ranch_ids
 
     def list_held(self) -> list[str]:
         """List the ranches of which this node is owner or standby, the owned ones first."""
-        held = [key for key, nodes in self._nodes_by_ranch.items() if self.own_address in nodes]
-        return sorted(held, key=self.is_owned, reverse=True)
+        return sorted(self._held_ranch_ids, key=lambda ranch_id: (not self.is_owned(ranch_id), ranch_id))
+
+    def _update_ranch(self, ranch_id: str) -> None:
+        self._owners[ranch_id] = self._placement.find_owner(ranch_id, self._live_addresses)
+        if self._placement.is_held_by(ranch_id, self.own_address, self._live_addresses):
+            self._held_ranch_ids.add(ranch_id)
+        else:
+            self._held_ranch_ids.discard(ranch_id)

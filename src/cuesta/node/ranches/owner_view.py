@@ -81,8 +81,7 @@ class OwnerView:
         return self._ranches.activate(ranch_id).reconciler.build_survey(self._clock.get_time(ranch_id))
 
     def _find_remote_owner(self, ranch_id: str) -> str | None:
-        self._ownership.add_ranch(ranch_id)  # It may have been created since the last poll.
-        owner = self._ownership.get_owner(ranch_id)
+        owner = self._ownership.add_ranch(ranch_id)  # A new ranch is not in the placement yet.
         return None if owner == self._ownership.own_address else owner
 
     async def _ask_owner(self, query: RanchQuery) -> RanchView | None:

@@ -1,6 +1,7 @@
 """The ranches that this node holds in memory, and how they follow the database.
 
-- A change notification loads a ranch's changed collars at once. Polling repairs a missed notification.
+- The node that commits a change notifies the owner and the standby, which load the changed collars at once.
+  Polling repairs a missed notification.
 - A copy is stale if another node may have handled the ranch's uplinks since its last complete load: when a
   standby takes over, and after this node was partitioned. It is reloaded before it is used.
 - A peer's heartbeat names the ranches that it has taken over, so this holds after an unnoticed partition too.
@@ -146,7 +147,6 @@ class Ranches:
         self._started_at = time.monotonic()
         # This keeps the `used_at` of each ranch that was unloaded.
         self._unloaded_use_times: dict[str, float] = {}
-        database.add_change_listener(self._handle_notification)
 
     def list_all(self) -> list[LoadedRanch]:
         return list(self._ranches.values())
@@ -258,7 +258,7 @@ class Ranches:
                 if self._ranches[ranch_id].is_active:
                     self._ranches[ranch_id].invalidate()
             with suppress(StoreUnavailableError):
-                revisions = await list_revisions(self._database)
+                revisions = await list_revisions(self._database, list(self._ranches))
                 for ranch in self._ranches.values():
                     if not ranch.needs_complete_load and ranch.revision == revisions.get(ranch.ranch_id):
                         ranch.is_stale = False
@@ -277,16 +277,25 @@ class Ranches:
 
         After `standby_load_time_s`, the complete loads of standby copies are left for the next call.
         """
+        held_ids = self._ownership.list_held()
+        # No notification comes for these. A peer with another view of the live nodes sends their uplinks.
+        unheld_ids = [
+            key
+            for key, ranch in self._ranches.items()
+            if ranch.is_active and not self._ownership.is_held(key)
+        ]
         try:
-            revisions = await list_revisions(self._database)
+            revisions = await list_revisions(self._database, held_ids + unheld_ids)
         except StoreUnavailableError as error:
             self._set_store_error(error)
             return
         self._set_store_error(None)
-        self._ownership.add_ranches(revisions.keys())
         self._release_unowned()
+        for ranch_id in unheld_ids:
+            if (ranch := self._ranches.get(ranch_id)) and ranch.revision != revisions.get(ranch_id):
+                self.start_load(ranch)
         standby_deadline = time.monotonic() + standby_load_time_s
-        for ranch_id in self._ownership.list_held():
+        for ranch_id in held_ids:
             if not self.is_store_available or not self._ownership.is_held(ranch_id):
                 continue
             is_owned = self._ownership.is_owned(ranch_id)
@@ -332,7 +341,7 @@ class Ranches:
             if (unwritten := self.unwritten_contacts.setdefault(contact.dev_eui, drained)) is not drained:
                 self.contact_backlog.add_contact(drained, unwritten)
 
-    def _handle_notification(self, ranch_id: str) -> None:
+    def handle_notification(self, ranch_id: str) -> None:
         self._ownership.add_ranch(ranch_id)
         if ranch_id in self._ranches or self._ownership.is_held(ranch_id):
             self.start_load(self._get_or_add(ranch_id))

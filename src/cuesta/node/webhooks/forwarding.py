@@ -108,15 +108,23 @@ class WebhookRouter:
             await self._late_reports.record_event(event)
             return "unknown_collar"
         if webhook.is_forwarded:
-            raise HttpError(HTTPStatus.MISDIRECTED_REQUEST, "misdirected", "the ranch has no such collar")
-        if ranch_id and (outcome := await await_handling(self._send_to_owner(ranch_id, webhook))):
-            return outcome
+            raise HttpError(
+                HTTPStatus.MISDIRECTED_REQUEST,
+                "misdirected",
+                f"ranch {webhook.ranch_id!r} has no collar {event.dev_eui}",
+            )
+        if ranch_id:
+            self._ownership.add_ranch(ranch_id)  # A new ranch is not in the placement yet.
+            if outcome := await await_handling(self._send_to_owner(ranch_id, webhook)):
+                return outcome
         raise build_store_error(f"collar {event.dev_eui} is not loaded")
 
     def _send_to_owner(self, ranch_id: str, webhook: Webhook) -> Handling:
         owner = self._ownership.get_owner(ranch_id)
         if owner is None:
-            return None
+            if not webhook.is_forwarded:
+                return None
+            owner = self._ownership.add_ranch(ranch_id)
         event, priority = webhook.event, webhook.priority
         if ranch_id != webhook.ranch_id:
             self._hints.ranch_ids[event.dev_eui] = ranch_id

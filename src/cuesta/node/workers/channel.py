@@ -40,6 +40,10 @@ class Channel(asyncio.Protocol):
         finally:
             del self._replies[call_id]
 
+    def start_call(self, procedure_name: str, *arguments: object) -> None:
+        """Send a call at once, and ignore its result."""
+        self._send_message(next(self._call_ids), procedure_name, arguments)
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
 

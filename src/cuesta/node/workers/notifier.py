@@ -1,4 +1,4 @@
-"""Sends each ranch's events to its recipients. Every node runs one, and they share the work by leases."""
+"""Sends each ranch's events to its recipients. Its owner and its standby share the work by leases."""
 
 import asyncio
 from functools import partial
@@ -34,15 +34,15 @@ class Notifier:
         self._deliveries: set[asyncio.Task[None]] = set()
         self._threads = SendThreads()
 
-    async def start_deliveries(self) -> None:
+    async def start_deliveries(self, ranch_ids: list[str]) -> None:
         """Each delivery is a task of its own, so a slow recipient delays no other."""
         free_count = MAX_CONCURRENT_DELIVERIES - len(self._deliveries)
-        for lease in await outbox.lease_recipients(self._database, free_count):
-            delivery = self._tasks.start(self.serve_recipients([lease]))
+        for lease in await outbox.lease_recipients(self._database, ranch_ids, free_count):
+            delivery = self._tasks.start(self.serve_recipients([lease], ranch_ids))
             self._deliveries.add(delivery)
             delivery.add_done_callback(self._deliveries.remove)
 
-    async def serve_recipients(self, leases: list[outbox.Lease]) -> None:
+    async def serve_recipients(self, leases: list[outbox.Lease], ranch_ids: list[str]) -> None:
         """Serve `leases` and then whoever is due, so that a backlog does not wait for the next poll."""
         while leases:
             for lease in leases:
@@ -50,7 +50,7 @@ class Notifier:
                     await self._serve_recipient(lease)
                 except DeliveryError as error:
                     await self._record_failure(lease, error)
-            leases = await outbox.lease_recipients(self._database, 1)
+            leases = await outbox.lease_recipients(self._database, ranch_ids, 1)
 
     async def _serve_recipient(self, lease: outbox.Lease) -> None:
         labels_by_key = await asyncio.to_thread(_list_recipients, lease)

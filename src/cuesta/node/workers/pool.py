@@ -104,7 +104,7 @@ class _Worker:
         await (await self._open_channel()).call("warm_up")
 
     async def send_notifications(self) -> None:
-        await (await self._open_channel()).call("send_notifications")
+        await (await self._open_channel()).call("send_notifications", self._node.list_held_ranch_ids())
 
     async def receive_message(self, request_id: int) -> Message:
         request = self._requests.get(request_id)
@@ -138,6 +138,9 @@ class _Worker:
                 self._node.metrics.api_responses.labels(message["status"]).inc()
             await self._requests[request_id].send(message)
 
+    async def announce_change(self, ranch_id: str) -> None:
+        self._node.announce_change(ranch_id)
+
     async def call_live_view(self, name: str, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
         return await getattr(self._node.live_view, name)(*arguments, **keywords)
 
@@ -159,6 +162,7 @@ class _Worker:
                     self.is_abandoned,
                     self.find_interruption,
                     self.send_messages,
+                    self.announce_change,
                     self.call_live_view,
                 ]
             )

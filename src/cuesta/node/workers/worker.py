@@ -57,6 +57,7 @@ class ApiWorker:
         self._clock = clock
         self._channel = Channel([self.handle_request, self.get_health, self.warm_up, self.send_notifications])
         self._database = Database(settings.database_url, WORKER_POOL_SIZE)
+        self._database.add_change_listener(partial(self._channel.start_call, "announce_change"))
         self._notifier = Notifier(self._database, clock, BackgroundTasks())
         live_view = cast(LiveView, _RemoteLiveView(self._channel))
         self._app = create_app(self._database, settings, live_view, clock)
@@ -78,10 +79,11 @@ class ApiWorker:
         """Return the pid, and the monotonic time at which the database last reported a full disk."""
         return os.getpid(), self._database.disk_full_at
 
-    async def send_notifications(self) -> None:
+    async def send_notifications(self, ranch_ids: list[str]) -> None:
         with suppress(StoreUnavailableError):  # The node reports an outage.
-            await self._notifier.start_deliveries()
-            await number_events(self._database)  # Readers of the stream then find little left to number.
+            await self._notifier.start_deliveries(ranch_ids)
+            # Readers of the stream then find little left to number.
+            await number_events(self._database, waits_for_lock=False)
 
     async def handle_request(
         self, request_id: int, scope: Scope, clock_offset_bounds_s: tuple[float, float]

@@ -63,6 +63,7 @@ class Request(Struct, omit_defaults=True):
 
     webhooks: list[tuple[str, Priority, NetworkEvent]] = []  # Each element starts with its ranch id.
     calls: list[Call] = []
+    changed_ranch_ids: list[str] = []  # A peer has committed changes of these ranches.
     is_shedding: bool = False  # The sender is refusing some of this node's webhooks.
     has_late_receipts: bool = False  # Even receipts and escapes are waiting for credit.
     # These are the outcomes of the webhooks that an ingress has answered itself.

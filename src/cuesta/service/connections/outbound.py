@@ -122,6 +122,12 @@ class OutboundConnection:
         self._request.peer_statuses = statuses
         self._schedule_send()
 
+    def send_change(self, ranch_id: str) -> None:
+        """Send at once, so that the change arrives before a webhook that follows its API response."""
+        if self.status:
+            self._request.changed_ranch_ids.append(ranch_id)
+            self._send_request()
+
     def send_takeover(self, ranch_id: str, age_s: float) -> None:
         ages_s = self._request.takeover_ages_s
         ages_s[ranch_id] = min(age_s, ages_s.get(ranch_id, age_s))

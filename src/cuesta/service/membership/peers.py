@@ -6,6 +6,7 @@ which wastes airtime and nothing else.
 
 import asyncio
 import time
+from collections import deque
 from collections.abc import Collection
 from contextlib import suppress
 from typing import Protocol
@@ -13,11 +14,13 @@ from typing import Protocol
 from cuesta.service.connections.messages import PLACEMENT_PROCEDURE, Hints, NodeStatus
 from cuesta.service.connections.outbound import CallError, ConnectionSettings, OutboundConnection, Result
 from cuesta.service.logs import logger
-from cuesta.service.membership.placement import Placement
+from cuesta.service.membership.placement import Placement, PlacementUpdate
 from cuesta.service.overload import SILENCE_TIMEOUT_S
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.service.webhooks.outcomes import OutcomeCounts
 from cuesta.service.webhooks.webhook import Webhook
+
+_KEPT_PLACEMENT_COUNT = 8  # A process with an older version gets the whole table.
 
 
 class PeerListener(Protocol):
@@ -51,6 +54,8 @@ class Peers:
         self._connection_tasks: dict[str, asyncio.Task[None]] = {}
         self._is_live_by_address: dict[str, bool] = {}  # This holds only the reachable nodes.
         self._is_fetching_placement = False
+        self._previous_placements: deque[Placement] = deque(maxlen=_KEPT_PLACEMENT_COUNT)
+        self._placement_updates: dict[int, PlacementUpdate] = {}  # The key is the base version.
 
     def get_statuses(self) -> dict[str, NodeStatus | None]:
         """Return each known node's status, or None if it is not live."""
@@ -87,8 +92,18 @@ class Peers:
 
     def adopt_placement(self, placement: Placement) -> None:
         if placement.version > self.placement.version:
+            self._previous_placements.append(self.placement)
+            self._placement_updates.clear()
             self.placement = placement
             self._listener.update_owners()
+
+    def build_placement_update(self, known_version: int) -> PlacementUpdate:
+        base = next(
+            (kept for kept in self._previous_placements if kept.version == known_version), Placement()
+        )
+        if base.version not in self._placement_updates:
+            self._placement_updates[base.version] = self.placement.build_update(base)
+        return self._placement_updates[base.version]
 
     async def connect_now(self) -> None:
         await asyncio.gather(*(connection.connect_now() for connection in self.connections.values()))
@@ -157,7 +172,9 @@ class Peers:
     async def _fetch_placement(self, connection: OutboundConnection) -> None:
         try:
             with suppress(CallError):  # The next status repeats the attempt.
-                placement = await connection.call(PLACEMENT_PROCEDURE, None, Placement, SILENCE_TIMEOUT_S)
-                self.adopt_placement(placement)
+                update = await connection.call(
+                    PLACEMENT_PROCEDURE, self.placement.version, PlacementUpdate, SILENCE_TIMEOUT_S
+                )
+                self.adopt_placement(self.placement.apply_update(update))
         finally:
             self._is_fetching_placement = False

@@ -1,7 +1,9 @@
 """The table of each ranch's owner and standby. Ingresses and nodes cache it, and fail over by it."""
 
 from collections.abc import Collection
+from functools import partial
 from hashlib import blake2b
+from itertools import islice
 
 from msgspec import Struct
 
@@ -15,19 +17,70 @@ class CellPlacement(Struct, frozen=True, array_like=True, gc=False):
     addresses: tuple[str, ...]  # The owner is first, and the standby is second.
 
 
+class PlacementUpdate(Struct, frozen=True):
+    base_version: int  # `cells` has the entries that differ from this version, or all if this is 0.
+    version: int
+    cells: dict[str, CellPlacement]
+
+
 class Placement(Struct, frozen=True):
     version: int = 0  # Between two tables, the one with the higher version applies.
     cells: dict[str, CellPlacement] = {}  # The key is the ranch id.
 
     def find_nodes(self, ranch_id: str, live_addresses: Collection[str]) -> list[str]:
         """Return the ranch's acting owner and standby. Other live nodes replace those that are not live."""
-        cell = self.cells.get(ranch_id) or CellPlacement(ranch_id, ())
-        addresses = [address for address in cell.addresses if address in live_addresses]
+        cell_id, addresses = self._get_live_entry(ranch_id, live_addresses)
         if len(addresses) < COPY_COUNT:
-            addresses += [each for each in rank_nodes(cell.cell_id, live_addresses) if each not in addresses]
+            addresses += [
+                address for address in rank_nodes(cell_id, live_addresses) if address not in addresses
+            ]
         return addresses[:COPY_COUNT]
+
+    def find_owner(self, ranch_id: str, live_addresses: Collection[str]) -> str:
+        """Return the first of `find_nodes`, without ranking the nodes for a missing standby."""
+        cell_id, addresses = self._get_live_entry(ranch_id, live_addresses)
+        return (addresses or rank_nodes(cell_id, live_addresses))[0]
+
+    def is_held_by(self, ranch_id: str, address: str, live_addresses: Collection[str]) -> bool:
+        """Return whether `address` is in `find_nodes`. A few ranks usually decide that."""
+        cell_id, addresses = self._get_live_entry(ranch_id, live_addresses)
+        missing_count = COPY_COUNT - len(addresses)
+        if address in addresses or not missing_count or address not in live_addresses:
+            return address in addresses
+        rank = _compute_rank(cell_id, address)
+        rivals = (
+            rival
+            for rival in live_addresses
+            if rival not in addresses and _compute_rank(cell_id, rival) < rank
+        )
+        return len(list(islice(rivals, missing_count))) < missing_count
+
+    def build_update(self, base: "Placement") -> PlacementUpdate:
+        if not base.cells.keys() <= self.cells.keys():  # Only a restore removes a ranch.
+            base = Placement()
+        cells = {ranch_id: cell for ranch_id, cell in self.cells.items() if cell != base.cells.get(ranch_id)}
+        return PlacementUpdate(base.version, self.version, cells)
+
+    def apply_update(self, update: PlacementUpdate) -> "Placement":
+        """Return this table if `update` is for another version."""
+        if not update.base_version:
+            return Placement(update.version, update.cells)
+        return (
+            Placement(update.version, self.cells | update.cells)
+            if update.base_version == self.version
+            else self
+        )
+
+    def _get_live_entry(self, ranch_id: str, live_addresses: Collection[str]) -> tuple[str, list[str]]:
+        if (cell := self.cells.get(ranch_id)) is None:
+            return ranch_id, []
+        return cell.cell_id, [address for address in cell.addresses if address in live_addresses]
 
 
 def rank_nodes(key: str, addresses: Collection[str]) -> list[str]:
     """Order `addresses` by rendezvous hashing, so that removing one does not reorder the others."""
-    return sorted(addresses, key=lambda address: blake2b(f"{key} {address}".encode(), digest_size=8).digest())
+    return sorted(addresses, key=partial(_compute_rank, key))
+
+
+def _compute_rank(key: str, address: str) -> bytes:
+    return blake2b(f"{key} {address}".encode(), digest_size=8).digest()

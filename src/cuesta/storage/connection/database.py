@@ -43,7 +43,7 @@ from cuesta.storage.errors import (
     StoreUnavailableError,
 )
 
-__all__ = ["BULK_TIMEOUT_S", "Connection", "Database", "set_plan_reuse"]
+__all__ = ["BULK_TIMEOUT_S", "Connection", "Database", "get_changed_ranch_ids", "set_plan_reuse"]
 
 TIMEOUT_S = 5.0  # This applies to a whole transaction, including the wait for a connection.
 BULK_TIMEOUT_S = 60.0  # This applies to transactions whose size is that of a ranch.
@@ -55,6 +55,8 @@ _TRANSACTION_TIMEOUT_MAJOR_VERSION = 17
 _REUSE_PLANS = "SET LOCAL plan_cache_mode = force_generic_plan; SET LOCAL enable_seqscan = off"
 _PLAN_EACH_STATEMENT = "RESET plan_cache_mode; RESET enable_seqscan"
 _DISABLE_TIMEOUTS = "SET LOCAL statement_timeout = 0; SET LOCAL idle_in_transaction_session_timeout = 0"
+
+_changed_ranch_ids: dict[Connection, set[str]] = {}  # This has an entry for each write in progress.
 
 
 class Database:
@@ -84,10 +86,7 @@ class Database:
         return time.monotonic() - self.disk_full_at < DISK_FULL_DURATION_S
 
     def add_change_listener(self, listener: Callable[[str], None]) -> None:
-        """Call `listener(ranch_id)` after a ranch's revision rises. Add it before the first operation.
-
-        Calls are missed while disconnected.
-        """
+        """Call `listener(ranch_id)` after a write of this object that may have changed the ranch."""
         self._change_listeners.append(listener)
 
     async def close(self) -> None:
@@ -164,11 +163,13 @@ class Database:
         if lock_timeout_s:
             settings.append(f"SET LOCAL lock_timeout = '{lock_timeout_s:.3f}s'")
         is_commit_sent = False
+        changed_ranch_ids: set[str] = set()
         try:
             async with (
                 self._use_primary(timeout_s) as primary,
                 _begin(primary, "READ COMMITTED", timeout_s, lock, settings) as connection,
             ):
+                _changed_ranch_ids[connection] = changed_ranch_ids
                 try:
                     async with preempt_blockers(primary, connection, priority):
                         yield connection
@@ -178,12 +179,18 @@ class Database:
                     # This raises an error if the whole server has failed.
                     await primary.wait_for_replication()
                     raise PreemptedError(f"the transaction was aborted: {error}") from error
+                finally:
+                    del _changed_ranch_ids[connection]
                 is_commit_sent = True
                 await execute_commit(connection, "COMMIT" if is_poll else f"{WRITE_WAL}; COMMIT")
         except StoreUnavailableError as error:
-            if is_commit_sent and not isinstance(error, LockTimeoutError):  # NOTIFY locks before the commit.
+            if is_commit_sent:
                 raise OutcomeUnknownError(f"the outcome of the write is unknown: {error}") from error
             raise
+        finally:
+            for ranch_id in sorted(changed_ranch_ids) if is_commit_sent else ():
+                for listener in self._change_listeners:
+                    listener(ranch_id)
 
     @asynccontextmanager
     async def _use_primary(self, timeout_s: float | None) -> AsyncIterator[Primary]:
@@ -216,13 +223,16 @@ class Database:
             self._primary.close()
         await asyncio.sleep(max(0.0, self._next_discovery_time - time.monotonic()))
         self._next_discovery_time = time.monotonic() + RECONNECT_INTERVAL_S
-        on_change = self._notify_listeners if self._change_listeners else None
-        self._primary = await self._finder.find_primary(on_change)
+        self._primary = await self._finder.find_primary()
         return self._primary
 
-    def _notify_listeners(self, ranch_id: str) -> None:
-        for listener in self._change_listeners:
-            listener(ranch_id)
+
+def get_changed_ranch_ids(connection: Connection) -> set[str]:
+    """Return the set of ranches for which the `Database.write` of `connection` will call the listeners.
+
+    NOTIFY would hold one lock of the whole server until the commit is replicated.
+    """
+    return _changed_ranch_ids[connection]
 
 
 async def set_plan_reuse(connection: Connection, reuses_plans: bool) -> None:

@@ -1,14 +1,12 @@
 """Finds the primary among the hosts of a database URL."""
 
 import asyncio
-from collections.abc import Callable
 from contextlib import suppress
 from urllib.parse import urlsplit
 
 import asyncpg
 
 from cuesta.storage.connection.primary import (
-    CHANGE_CHANNEL,
     CONNECT_TIMEOUT_S,
     SERVER_ERRORS,
     Connection,
@@ -20,8 +18,6 @@ from cuesta.storage.errors import StoreUnavailableError
 
 RETRY_INTERVAL_S = 0.5
 STANDBY_IDLE_TIMEOUT_S = 2.0
-
-ChangeListener = Callable[[str], None]
 
 
 def split_hosts(url: str) -> dict[str, str]:
@@ -53,7 +49,7 @@ class PrimaryFinder:
             if connection := self._take_standby_connection(url):
                 connection.terminate()
 
-    async def find_primary(self, on_change: ChangeListener | None) -> Primary:
+    async def find_primary(self) -> Primary:
         """Try all hosts concurrently, and return the first that passes a barrier.
 
         A host that refuses is tried again until all have failed, so that a silent one hides no promotion.
@@ -64,7 +60,7 @@ class PrimaryFinder:
         async def try_host(host: str) -> Primary | None:
             while not all_failed.is_set():
                 try:
-                    return await self._open_primary(self._urls[host], on_change)
+                    return await self._open_primary(self._urls[host])
                 except (*SERVER_ERRORS, asyncpg.PostgresError, ValueError) as error:
                     failures[host] = f"{host}: {describe_error(error)}"
                 if len(failures) == len(self._urls):
@@ -88,13 +84,11 @@ class PrimaryFinder:
         reasons = "; ".join(sorted(failures.values()))
         raise StoreUnavailableError(f"no database primary is available ({reasons})")
 
-    async def _open_primary(self, url: str, on_change: ChangeListener | None) -> Primary:
+    async def _open_primary(self, url: str) -> Primary:
         control = self._take_standby_connection(url) or await open_connection(url)
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_S):
                 is_standby = await control.fetchval("SELECT pg_is_in_recovery()")
-                if on_change and not is_standby:
-                    await control.add_listener(CHANGE_CHANNEL, lambda *event: on_change(str(event[-1])))
         except BaseException:
             control.terminate()
             raise

@@ -26,7 +26,6 @@ CONNECT_TIMEOUT_S = 3.0
 BARRIER_TIMEOUT_S = 3.0
 CLOSE_TIMEOUT_S = 0.5
 HEARTBEAT_INTERVAL_S = 5.0
-CHANGE_CHANNEL = "ranch_changed"
 # A transaction that writes no WAL commits without waiting for the standby.
 WRITE_WAL = "SELECT pg_logical_emit_message(true, 'cuesta', '')"
 # asyncpg looks up the unknown types of a statement in one query of 10 ms, however many they are.

@@ -12,6 +12,7 @@ from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.cooperative.search import build_ear_tag_pattern, extract_dev_eui_part
 
 NUMBERING_BATCH_SIZE = 5000
+_LOCK_KEY = "hashtext('event stream')"
 
 # Numbers follow the clock in microseconds, so neither a restore nor pruning makes one repeat.
 _NUMBER_EVENTS = """
@@ -45,16 +46,19 @@ class EventFilter(NamedTuple):
     search: str | None = None  # This is part of an ear tag or a DevEUI.
 
 
-async def number_events(database: Database) -> None:
-    """Add the committed events to the stream."""
+async def number_events(database: Database, waits_for_lock: bool = True) -> None:
+    """Add the committed events to the stream. Without `waits_for_lock`, leave them to its holder."""
     has_more = bool(
         await database.poll(
             "SELECT FROM events WHERE stream_sequence IS NULL ORDER BY ranch_id, sequence LIMIT 1"
         )
     )
     while has_more:
-        async with database.write(lock_key="event stream") as connection:
-            await connection.execute("SELECT pg_advisory_xact_lock(hashtext('event stream'))")
+        async with database.write(lock_key="event stream", is_poll=not waits_for_lock) as connection:
+            if waits_for_lock:
+                await connection.execute(f"SELECT pg_advisory_xact_lock({_LOCK_KEY})")
+            elif not await connection.fetchval(f"SELECT pg_try_advisory_xact_lock({_LOCK_KEY})"):
+                return
             status = await connection.execute(_NUMBER_EVENTS, NUMBERING_BATCH_SIZE)
         has_more = status == f"UPDATE {NUMBERING_BATCH_SIZE}"
 

@@ -6,7 +6,7 @@ notification.
 """
 
 from bisect import bisect_right
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
 from functools import cache
 from math import inf
@@ -91,9 +91,10 @@ class RanchChanges:
     signing_generation: int = 0
 
 
-async def list_revisions(database: Database) -> dict[str, int]:
-    """Return the revision of every ranch, by ranch id."""
-    return {row[0]: row[1] for row in await database.fetch("SELECT ranch_id, revision FROM ranches")}
+async def list_revisions(database: Database, ranch_ids: Collection[str]) -> dict[str, int]:
+    """Return the revision of each of `ranch_ids` that exists."""
+    rows = await database.fetch("SELECT ranch_id, revision FROM ranches WHERE ranch_id = ANY ($1)", ranch_ids)
+    return {row[0]: row[1] for row in rows}
 
 
 async def load_ranch(

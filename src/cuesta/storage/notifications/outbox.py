@@ -57,7 +57,7 @@ class Lease:
         return "announced_sequence" if self.is_withheld else "delivered_sequence"
 
 
-async def lease_recipients(database: Database, limit: int) -> list[Lease]:
+async def lease_recipients(database: Database, ranch_ids: list[str], limit: int) -> list[Lease]:
     """The events of a person whose tokens a restore has suspended wait for the operator's decision."""
     async with database.write(reuses_plans=True, is_poll=True) as connection:
         rows = await connection.fetch(
@@ -68,7 +68,7 @@ async def lease_recipients(database: Database, limit: int) -> list[Lease]:
                     coalesce(last_sequence, 0) AS last_sequence
                 FROM recipients r JOIN destinations d USING (ranch_id, destination_id)
                 LEFT JOIN event_counters USING (ranch_id)
-                WHERE {_IS_DUE} AND url IS NOT NULL AND NOT is_suspended
+                WHERE ranch_id = ANY ($3) AND {_IS_DUE} AND url IS NOT NULL AND NOT is_suspended
                     AND (is_test_pending OR last_sequence > {_CURSOR} OR recipient_key = '')
                     AND ({HAS_ACCESS}
                         OR NOT EXISTS (SELECT FROM tokens t WHERE person_id = d.person_id AND t.is_suspended))
@@ -84,6 +84,7 @@ async def lease_recipients(database: Database, limit: int) -> list[Lease]:
             """,
             limit,
             LEASE,
+            ranch_ids,
         )
     return [Lease(*row) for row in rows]
 

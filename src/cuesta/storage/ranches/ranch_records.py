@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from cuesta.storage.connection.database import Connection, Database
+from cuesta.storage.connection.database import Connection, Database, get_changed_ranch_ids
 from cuesta.storage.errors import ConflictError, NotFoundError
 from cuesta.storage.ranches.attempts import Attempt, claim_request
 
@@ -74,7 +74,13 @@ async def insert_ranch(connection: Connection, ranch_id: str, name: str, time_zo
         time_zone,
         DEFAULT_QUEUE_LIMIT,
     )
+    if created_id is not None:
+        get_changed_ranch_ids(connection).add(ranch_id)
     return created_id is not None
+
+
+async def list_ranch_ids(database: Database) -> list[str]:
+    return [row[0] for row in await database.fetch("SELECT ranch_id FROM ranches ORDER BY 1")]
 
 
 async def get_ranch(database: Database, ranch_id: str) -> RanchRecord:

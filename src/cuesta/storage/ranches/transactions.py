@@ -4,9 +4,14 @@ from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
-from cuesta.storage.connection.database import BULK_TIMEOUT_S, TIMEOUT_S, Connection, Database
+from cuesta.storage.connection.database import (
+    BULK_TIMEOUT_S,
+    TIMEOUT_S,
+    Connection,
+    Database,
+    get_changed_ranch_ids,
+)
 from cuesta.storage.connection.preemption import Priority
-from cuesta.storage.connection.primary import CHANGE_CHANNEL
 from cuesta.storage.ranches.activation import activate_due_moves
 from cuesta.storage.ranches.ranch_records import RanchNotFoundError
 
@@ -59,19 +64,19 @@ async def write_ranch(
 
 
 async def lock_ranch(connection: Connection, ranch_id: str, now: float) -> LockedRanch:
-    """Serialize with the ranch's other changes, raise its revision, and notify the nodes at commit."""
+    """Serialize with the ranch's other changes, raise its revision, and announce it after the commit."""
     row = await connection.fetchrow(
         """
         UPDATE ranches SET revision = revision + 1, plan_time = greatest(plan_time, $2) WHERE ranch_id = $1
         RETURNING plan_time, revision, queue_limit, (SELECT version_floor FROM installation),
-            next_due_at <= plan_time AS has_due_moves, pg_notify($3, $1)
+            next_due_at <= plan_time AS has_due_moves
         """,
         ranch_id,
         now,
-        CHANGE_CHANNEL,
     )
     if row is None:
         raise RanchNotFoundError(ranch_id)
+    get_changed_ranch_ids(connection).add(ranch_id)
     ranch = LockedRanch(connection, ranch_id, now, *row[:4])
     if row["has_due_moves"] and (
         herd_keys := await activate_due_moves(connection, ranch_id, ranch.plan_time, ranch.revision)
@@ -93,8 +98,11 @@ async def wait_for_changes(
 
 @asynccontextmanager
 async def roll_back_if(connection: Connection, is_dry_run: bool) -> AsyncIterator[None]:
-    if is_dry_run:
-        await connection.execute("SAVEPOINT dry_run")
+    if not is_dry_run:
+        yield
+        return
+    changed_before = set(get_changed_ranch_ids(connection))
+    await connection.execute("SAVEPOINT dry_run")
     yield
-    if is_dry_run:
-        await connection.execute("ROLLBACK TO dry_run")
+    await connection.execute("ROLLBACK TO dry_run")
+    get_changed_ranch_ids(connection).intersection_update(changed_before)

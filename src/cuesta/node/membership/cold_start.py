@@ -1,0 +1,35 @@
+"""Keeps the first node that is ready after a stop of the whole cluster from loading every ranch."""
+
+import time
+from collections.abc import Collection
+from math import inf
+
+# A node waits this long for each collar of its own, which is a few times what loading one takes.
+WAIT_PER_COLLAR_S = 2e-4
+MAX_WAIT_S = 30.0
+
+
+class ColdStart:
+    """The nodes at `awaited_addresses` keep their ranches although they are not live yet."""
+
+    def __init__(self) -> None:
+        self.awaited_addresses: set[str] = set()
+        self._deadline = inf
+
+    def begin(self, peer_addresses: Collection[str], live_addresses: Collection[str]) -> None:
+        """Call before loading. Beside a live node, the ranches of absent ones are taken over already."""
+        self.awaited_addresses = set() if live_addresses else set(peer_addresses)
+        self._deadline = inf
+
+    def finish_loading(self, registered_addresses: Collection[str], owned_collar_count: int) -> None:
+        """A node that has not registered by now is not starting."""
+        self.awaited_addresses.intersection_update(registered_addresses)
+        self._deadline = time.monotonic() + min(WAIT_PER_COLLAR_S * owned_collar_count, MAX_WAIT_S)
+
+    def is_overdue(self) -> bool:
+        return bool(self.awaited_addresses) and time.monotonic() > self._deadline
+
+    def update_awaited(self, live_addresses: Collection[str]) -> None:
+        if self.is_overdue():
+            self.awaited_addresses.clear()
+        self.awaited_addresses.difference_update(live_addresses)
