@@ -40,6 +40,7 @@ OPERATIONS_BY_ROLE = {
         "set_role",
         "remove_person",
         "list_access_log",
+        "rotate_collar_key",
     },
     "observer": {
         "list_ranches",
@@ -47,6 +48,7 @@ OPERATIONS_BY_ROLE = {
         "list_gateways",
         "get_forecast",
         "list_nodes",
+        "get_group_signing_key",
         "search_collars",
         "list_cooperative_events",
         "stream_cooperative_events",
@@ -55,6 +57,7 @@ OPERATIONS_BY_ROLE = {
     "manager": {
         "put_destination",
         "import_cooperative",
+        "rotate_group_signing_key",
         "create_staff_token",
         "create_staff_invitation",
         "revoke_staff_token",

@@ -44,6 +44,8 @@ ARGUMENTS = {
     "collars import": "collars.csv --yes",
     "collars update": "{dev_eui} --ear-tag new",
     "collars rejoin": "{dev_eui}",
+    "collars rotate-key": "{dev_eui}",
+    "cooperative rotate-signing-key": "",
     "collars retire": "{dev_eui}",
     "collars replace": "{dev_eui} {new_dev_eui}",
     "collars transfer": "{dev_eui} {other_ranch_id} heifers --confirm-fence-removal",
@@ -77,7 +79,7 @@ ARGUMENTS = {
     "cooperative set-gateway": "{gateway_id} --name New",
 }
 READING_VERBS = {"login", "list", "show", "log", "collars", "trace", "export", "keys", "key", "events"}
-READING_VERBS |= {"gateways", "ranches", "dawn", "find", "nodes"}
+READING_VERBS |= {"gateways", "ranches", "dawn", "find", "nodes", "signing-key"}
 # A forecast and a test message change no ranch, and poll for their results. `name-gateways` sends the
 # request of `cooperative set-gateway` for every unnamed gateway of the shared server.
 OMITTED_COMMANDS = {"forecast", "notifications test", "network-server name-gateways"}

@@ -66,6 +66,8 @@ WRITES = {
     f"POST {RANCH}/collars/{{dev_eui}}/transfer": Write(
         {"ranch_id": "{other_ranch_id}", "herd_id": HERD_ID, "confirm_fence_removal": True}, {"herd_id": "a"}
     ),
+    f"POST {RANCH}/collars/{{dev_eui}}/rotate-key": Write(),
+    "POST /v1/group-signing-key/rotate": Write(),
     f"POST {RANCH}/herds": Write({"id": "a"}, {"id": "b"}),
     f"PATCH {RANCH}/herds/{{herd_id}}": Write({"id": "a"}, {"id": "b"}),
     f"DELETE {RANCH}/herds/{{herd_id}}": Write(herd_id="empty"),

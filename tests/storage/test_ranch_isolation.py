@@ -11,6 +11,7 @@ from cuesta.node.commits.first_contacts import FirstContacts
 from cuesta.node.commits.receipts import Receipts
 from cuesta.protocol.records import StorageLoss
 from cuesta.protocol.report import Containment
+from cuesta.reconciler.ranch import Commands
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.storage.contacts.contacts import write_contacts
 from cuesta.storage.ranches.transactions import lock_ranch
@@ -34,7 +35,7 @@ async def lock_collar(ranch, dev_eui):
 
 async def build_commands(ranch, dev_eui):
     await ranch.save("cows", FENCE_A)
-    return MagicMock(
+    return Commands(
         claims=[await ranch.build_claim(dev_eui)],
         storage_loss=StorageLoss(dev_eui, 9, START),
         possible_return=None,

@@ -126,7 +126,14 @@ class ScriptedCollar:
         frame_counter = len(self.sent_bodies) + 1
         payload = self.firmware.build_report((self.center[0] + frame_counter % 10, self.center[1]), 90)
         [body] = encode_uplink_copies(
-            self.ranch_id, self.dev_eui, self.timestamp, frame_counter, payload, 7, [(self.gateway_id, -90)]
+            self.ranch_id,
+            self.dev_eui,
+            self.timestamp,
+            frame_counter,
+            payload,
+            7,
+            [(self.gateway_id, -90)],
+            self.firmware.report_port,
         )
         self.sent_bodies.append(body)
         return body

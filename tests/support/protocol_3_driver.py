@@ -34,6 +34,7 @@ class Protocol3Driver:
         self.max_report_bytes = max_report_bytes
         self.frame_counter = 0
         self.downlink_count = 0
+        self.commits_keys = True
         self._fence_count = 0
 
     async def start_node(self):
@@ -82,7 +83,7 @@ class Protocol3Driver:
             reconciler.resolve_storage_loss(loss)
         if contact := commands.escape_contact:
             reconciler.resolve_escape(contact, COW_1 in await write_contacts(database, [contact]))
-        if change := commands.key_change:
+        if self.commits_keys and (change := commands.key_change):
             await record_key_changes(database, self.ranch.id, [change], FLEET_KEY, _LOCK_TIMEOUT_S)
             reconciler.resolve_key_change(change)
         if rejection := commands.rejection:

@@ -2,6 +2,7 @@
 
 from datetime import UTC, datetime, timedelta
 
+from cuesta.protocol.records import CollarDetails
 from tests.support.api import EAST_PADDOCK, WEST_PADDOCK, allocate_dev_euis
 
 RANCH = "/v1/ranches/{ranch_id}"
@@ -24,7 +25,7 @@ async def create_resources(ranch, *, is_staff, is_released):
         assert reply.status < 300, reply.text
         return reply.json
 
-    await ranch.report_contact(ranch.dev_euis[0])
+    await ranch.report_contact(ranch.dev_euis[0], report_number=1, details=CollarDetails())
     await ranch.move_herd()
     edit = await ranch.move_herd(EAST_PADDOCK, activate_at=TOMORROW + timedelta(days=1))
     await call_api(

@@ -21,6 +21,7 @@ from cuesta.api import (
     gateways,
     herds,
     imports,
+    keys,
     people,
     progress,
     proofs,
@@ -99,6 +100,7 @@ def create_app(database: Database, settings: NodeSettings, live_view: LiveView, 
         events,
         proofs,
         gateways,
+        keys,
     )
     routers = [*(module.router for module in modules), registration.bulk_router]
     for router in [*routers, *map(create_feature_router, COLLECTION_PATHS)]:

@@ -45,6 +45,7 @@ def convert_collar(collar: collar_states.Collar) -> Collar:
             "protocol": _get_protocol(collar),
             "firmware_version": _format_firmware_version(collar.firmware_version),
             "handover": _HANDOVER_NAMES[collar.handover or 0],
+            "is_key_rotation_pending": collar.is_key_rotation_pending,
             "flags": flags,
             "retired_at": collar.retired_at,
             **_describe_contact(collar, is_waiting=status not in ("unassigned", "synced")),

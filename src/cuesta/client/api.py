@@ -16,6 +16,7 @@ from cuesta.client.ranch import POLL_INTERVAL_S, RanchClient
 from cuesta.client.resource import Resource
 from cuesta.client.transport import Attempt, Request, RetryPolicy, Transport
 from cuesta.schema.base import MAX_PAGE_SIZE, Page
+from cuesta.schema.collars import GroupSigningKey
 from cuesta.schema.cooperative import CollarMatches, CooperativeEvent, EventSelection
 from cuesta.schema.dawn import Dawn
 from cuesta.schema.forecasts import Forecast, ForecastRequest
@@ -96,6 +97,12 @@ class CuestaClient:
 
     async def get_public_keys(self) -> PublicKeys:
         return await (self._root / "proof-key").get(PublicKeys)
+
+    async def get_group_signing_key(self) -> GroupSigningKey:
+        return await (self._root / "group-signing-key").get(GroupSigningKey)
+
+    async def rotate_group_signing_key(self) -> GroupSigningKey:
+        return await (self._root / "group-signing-key" / "rotate").write("POST", None, GroupSigningKey)
 
     async def import_collars(self, content: bytes, **options: object) -> CollarImportResult:
         """Import a list for several ranches. ``options`` are the fields of CooperativeImportOptions."""

@@ -130,6 +130,9 @@ class RanchClient(PlanOperations):
             limit=MAX_PAGE_SIZE,
         )
 
+    async def rotate_collar_key(self, dev_eui: str) -> Collar:
+        return await (self._root / "collars" / dev_eui / "rotate-key").write("POST", None, Collar)
+
     def list_collar_keys(self) -> AsyncIterator[CollarKey]:
         return (self._root / "collar-keys").iterate(Page[CollarKey], limit=MAX_PAGE_SIZE)
 

@@ -2,6 +2,7 @@
 
 import hmac
 from dataclasses import dataclass, field
+from itertools import count
 from typing import NamedTuple
 
 from cuesta.protocol.tags import KEY_BYTES
@@ -25,6 +26,12 @@ class Keyring:
     def get_public_key_id(self, generation_offset: int = 0) -> int:
         generation = self.signing_generation + generation_offset
         return get_public_key_id(derive_signing_key(self.fleet_key, generation).public_key)
+
+    def choose_next_generation(self) -> int:
+        """A collar reports only 16 bits of its public key, which must not be 0 or an earlier key's."""
+        used_ids = {0, *map(self.get_public_key_id, range(-self.signing_generation, 1))}
+        offsets = (offset for offset in count(1) if self.get_public_key_id(offset) not in used_ids)
+        return self.signing_generation + next(offsets)
 
     def list_next_keys(self, dev_eui: str, key: bytes) -> list[bytes]:
         """Return the keys that successive rotations give to the collar that has `key`."""

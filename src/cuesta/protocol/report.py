@@ -238,7 +238,7 @@ def _decode_status(
 
 def write_receipt(writer: BitWriter, receipt: Receipt) -> None:
     writer.write_version(receipt.version)
-    writer.write_bytes(receipt.tag)
+    writer.write(int.from_bytes(receipt.tag), 8 * TAG_BYTES)
 
 
 def read_receipt(reader: BitReader) -> Receipt:

@@ -147,6 +147,7 @@ class Collar(CollarContact):
     handover: Literal["none", "open", "straggling"] = Field(
         default="none", description="Whether one earlier fence is still open for the animal, or several are."
     )
+    is_key_rotation_pending: bool = Field(default=False, description="Whether it has yet to use its new key.")
     flags: list[str]
     retired_at: datetime | None
 
@@ -157,6 +158,15 @@ class ChangedCollar(Collar, ChangeResult):
 
 class TransferredCollar(ChangedCollar):
     former_changes: ChangeSet = Field(description="What changes in the former ranch.")
+
+
+class GroupSigningKey(ResponseModel):
+    generation: int = Field(description="It rises with each rotation.")
+    public_key: str = Field(
+        description="The Ed25519 key, as 64 hexadecimal digits. Provision new collars with it."
+    )
+    collar_count: int = Field(description="The active collars of protocol 3.")
+    updated_collar_count: int = Field(description="Those of them that have reported this key.")
 
 
 class CollarKey(ResponseModel):

@@ -15,6 +15,7 @@ from cuesta.cli.ranch.settings import GATEWAY_COLUMNS
 from cuesta.client.ranch import POLL_INTERVAL_S
 from cuesta.event_types import EventType
 from cuesta.plurals import format_count
+from cuesta.schema.collars import GroupSigningKey
 from cuesta.schema.cooperative import CooperativeEvent, EventSelection
 from cuesta.schema.dawn import RanchDelay
 from cuesta.schema.gateways import GatewayRequest
@@ -138,6 +139,20 @@ async def list_gateways(session: Session) -> None:
     await session.print_items(session.client.list_gateways(), GATEWAY_COLUMNS)
 
 
+@app.command("signing-key")
+@api_command
+async def show_signing_key(session: Session) -> None:
+    """Show the public key that verifies group messages, and how many collars hold it."""
+    _print_signing_key(session, await session.client.get_group_signing_key())
+
+
+@app.command("rotate-signing-key")
+@api_command
+async def rotate_signing_key(session: Session) -> None:
+    """Replace the key that signs group messages, and send it to all collars. Requires a manager."""
+    _print_signing_key(session, await session.client.rotate_group_signing_key())
+
+
 @app.command("set-gateway")
 @api_command
 async def set_gateway(
@@ -163,6 +178,11 @@ async def set_gateway(
 async def list_nodes(session: Session) -> None:
     """List the backend nodes."""
     await session.print_items(session.client.list_nodes(), _NODE_COLUMNS)
+
+
+def _print_signing_key(session: Session, key: GroupSigningKey) -> None:
+    holders = f"{key.updated_collar_count:,} of {format_count(key.collar_count, 'protocol 3 collar')}"
+    session.print_result(key, f"Generation {key.generation}: {key.public_key}\nHeld by {holders}.")
 
 
 def _build_dawn_row(ranch: RanchDelay) -> list[object]:

@@ -183,6 +183,17 @@ async def transfer_collar(
     )
 
 
+@app.command("rotate-key")
+@api_command
+async def rotate_key(session: Session, dev_eui: CollarArgument) -> None:
+    """Send a new key to a protocol 3 collar. Requires an owner.
+
+    `collars show` has is_key_rotation_pending until the collar uses its new key.
+    """
+    collar = await (await session.select_ranch()).rotate_collar_key(dev_eui)
+    session.print_result(collar, f"Collar {collar.dev_eui} gets a new key after its next report.")
+
+
 @app.command("export")
 @api_command
 async def export_status(

@@ -127,6 +127,7 @@ class Collar(Struct, frozen=True, gc=False):
     handover: int | None  # This is a `HandoverState` value.
     is_authenticated: bool | None
     firmware_version: int | None
+    is_key_rotation_pending: bool
 
     @property
     def position(self) -> Point | None:

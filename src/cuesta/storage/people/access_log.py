@@ -16,6 +16,7 @@ Action = Literal[
     "token_reinstated",
     "key_changed",
     "key_rotation_requested",
+    "signing_key_rotated",
     "keys_exported",
     "destination_saved",
     "destination_changed",

@@ -3,16 +3,26 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from cuesta.domain.collar_keys import Keyring
 from cuesta.protocol.records import KeyChange
 from cuesta.storage.collars.ear_tags import resolve_collar
 from cuesta.storage.collars.keys import resolve_key
-from cuesta.storage.connection.database import Database
+from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
 from cuesta.storage.errors import ConflictError
 from cuesta.storage.operations.collar_rows import lock_collars
 from cuesta.storage.people.access_log import NewEntry, append_entries
-from cuesta.storage.ranches.transactions import LockedRanch, lock_ranch
+from cuesta.storage.ranches.attempts import Attempt, claim_request
+from cuesta.storage.ranches.transactions import LockedRanch, lock_ranch, write_ranch
 
 _COLLAR_AUTHOR = "collar"
+# Waiting for one ranch would block all that are already locked. The result lists the skipped ones.
+_RAISE_UNLOCKED_REVISIONS = """
+    WITH raised AS (
+        UPDATE ranches SET revision = revision + 1
+        WHERE ranch_id IN (SELECT ranch_id FROM ranches FOR NO KEY UPDATE SKIP LOCKED) RETURNING ranch_id
+    )
+    SELECT ranch_id FROM ranches EXCEPT TABLE raised
+"""
 
 
 class SigningKeyState(NamedTuple):
@@ -68,3 +78,35 @@ async def record_key_changes(
         )
         entries = [NewEntry(ranch_id, _COLLAR_AUTHOR, "key_changed", dev_eui, {}) for dev_eui in new_keys]
         await append_entries(connection, entries)
+
+
+async def fetch_signing_key(database: Database, fleet_key: bytes) -> SigningKeyState:
+    async with database.read(BULK_TIMEOUT_S) as connection:
+        keyring = Keyring(fleet_key, await connection.fetchval("SELECT signing_generation FROM installation"))
+        [counts] = await connection.fetch(
+            """SELECT count(*), count(*) FILTER (WHERE public_key_id = $1)
+            FROM contacts JOIN collars USING (dev_eui) WHERE is_authenticated AND retired_at IS NULL""",
+            keyring.get_public_key_id(),
+        )
+    return SigningKeyState(keyring.signing_generation, keyring.signing_key.public_key, *counts)
+
+
+async def rotate_signing_key(
+    database: Database, fleet_key: bytes, author: str, attempt: Attempt | None = None
+) -> None:
+    """Advance the generation once for each `attempt`, and make every ranch's owner load it."""
+    async with database.write() as connection:
+        generation = await connection.fetchval(
+            "SELECT signing_generation FROM installation FOR NO KEY UPDATE"
+        )
+        if await claim_request(connection, attempt):
+            generation = Keyring(fleet_key, generation).choose_next_generation()
+            await connection.execute("UPDATE installation SET signing_generation = $1", generation)
+            await append_entries(
+                connection, [NewEntry(None, author, "signing_key_rotated", str(generation), {})]
+            )
+    async with database.write(BULK_TIMEOUT_S) as connection:
+        locked_rows = await connection.fetch(_RAISE_UNLOCKED_REVISIONS)
+    for row in locked_rows:
+        async with write_ranch(database, row["ranch_id"], now=0, timeout_s=BULK_TIMEOUT_S):
+            pass

@@ -47,6 +47,12 @@ class ReplacedState:
         ):
             raise FleetKeyError
         await _insert_missing_rows(connection, "signing_keys", self.signing_keys)
+        await connection.execute(
+            """UPDATE installation i
+            SET signing_generation = greatest(i.signing_generation, replaced.signing_generation)
+            FROM json_populate_recordset(NULL::installation, $1::text::json) replaced""",
+            self.installation,
+        )
         await keep_changed_keys(connection, self.access_log)
         is_replaced_later = await compare_access_logs(connection, self.access_log)
         await _insert_missing_rows(connection, "access_log", self.access_log)
