@@ -27,7 +27,7 @@ FAULTS = (
     "crash",
     "restore",
 )
-_FENCE = Assignment(1, create_paddock(1))
+FENCE = Assignment(1, create_paddock(1))
 _FRAME_FAULT_PROBABILITY = 0.15
 _STATE_FAULT_PROBABILITY = 0.04
 
@@ -91,16 +91,17 @@ class Store:
 
 
 class EscapeWorld:
+    store_type = Store
+
     def __init__(self, seed, faults):
-        self.store = Store()
+        self.store = self.store_type()
         self.sent_reports = {}  # The key is the position.
         self.hidden_escapes = []  # Each was the newest accepted report while no escape was shown.
         self.is_escaped = False
         self._random = Random(seed)
         self._faults = faults
         self._ranch = Ranch()
-        self._collar = self._ranch.add_collar(_FENCE)
-        self._ranch.run_transfer(self._collar)
+        self._collar = self._create_collar()
         self._frame_counter = self._random.choice([10, 1000])
         self._session_number = self._clock_error_s = self._run_number = 0
         self._pending_webhooks = []
@@ -110,6 +111,11 @@ class EscapeWorld:
         self._start_node()
         self._send_report()
         self._write_backup()
+
+    def _create_collar(self):
+        collar = self._ranch.add_collar(FENCE)
+        self._ranch.run_transfer(collar)
+        return collar
 
     def run_reports(self, report_count):
         for _ in range(report_count):
@@ -143,14 +149,17 @@ class EscapeWorld:
         if self._has_fault("restore"):
             self._write_backup()
         if self._has_fault("restore"):
-            replaced, self.store = self.store, deepcopy(self._backup)
-            self._lost_positions |= replaced.accepted_positions - self.store.accepted_positions
-            self.store.record_lost_returns(self._backed_up_at)
-            if self._random.random() < 0.5:  # This restore keeps the uplink order.
-                self.store.contact = replaced.contact
-            else:
-                self._order_lost_at = self._ranch.now
-            self._start_node()
+            self._restore_backup()
+
+    def _restore_backup(self):
+        replaced, self.store = self.store, deepcopy(self._backup)
+        self._lost_positions |= replaced.accepted_positions - self.store.accepted_positions
+        self.store.record_lost_returns(self._backed_up_at)
+        if self._random.random() < 0.5:  # This restore keeps the uplink order.
+            self.store.contact = replaced.contact
+        else:
+            self._order_lost_at = self._ranch.now
+        self._start_node()
 
     def _write_backup(self):
         self._backup, self._backed_up_at = deepcopy(self.store), self._ranch.now
@@ -163,7 +172,7 @@ class EscapeWorld:
         contact = self.store.contact
         self._ranch.update_record(
             self._collar,
-            confirmed_version=_FENCE.version,
+            confirmed_version=FENCE.version,
             is_escaped=self.store.is_escaped,
             last_seen_at=contact.seen_at if contact else 0.0,
             uplink_order=contact.uplink_order if contact else b"",
@@ -202,6 +211,9 @@ class EscapeWorld:
         position = CENTER[0] + 5000 * self.is_escaped + index % 16, CENTER[1] + index // 16
         self.sent_reports[position] = SentReport(index, sent_at, self.is_escaped, self._run_number)
         self._ranch.positions[self._collar.dev_eui] = position
+        return self._build_frame(sent_at)
+
+    def _build_frame(self, sent_at):
         self._ranch.now = sent_at
         self._frame_counter += 1
         return structs.replace(

@@ -4,6 +4,7 @@ from itertools import combinations, pairwise
 
 import pytest
 
+from tests.reconciler.counted_escape_world import COUNTED_FAULTS, CountedEscapeWorld
 from tests.reconciler.escape_world import FAULTS, EscapeWorld
 
 SEED_COUNT = 25
@@ -34,9 +35,9 @@ RARE_SEEDS = (
 DECIDABLE_FAULTS = ("loss", "delay", "duplicate", "rejoin")
 
 
-def run_worlds(faults, seeds=range(SEED_COUNT)):
+def run_worlds(faults, seeds=range(SEED_COUNT), world_type=EscapeWorld):
     for seed in seeds:
-        world = EscapeWorld(seed, faults)
+        world = world_type(seed, faults)
         world.run_reports(40)
         world.end_faults()
         yield seed, world
@@ -137,3 +138,15 @@ def test_delays_and_losses_at_a_rejoin_divide_no_escape():
 def test_all_faults_together_state_no_wrong_end_as_certain(seed):
     [(_, world)] = run_worlds(FAULTS, [seed])
     assert all(any(each.is_uncertain for each in escapes) for _, escapes in list_errors(world))
+
+
+@pytest.mark.parametrize("seeds", [range(100), [1666, 2875, 4839]])
+def test_protocol_3_has_exactly_one_event_for_each_escape_under_all_faults(seeds):
+    for seed, world in run_worlds(COUNTED_FAULTS, seeds, CountedEscapeWorld):
+        assert world.list_errors() == set(), seed
+
+
+def test_protocol_3_escapes_are_certain_without_lost_reports_and_wrong_clocks():
+    faults = "duplicate", "restamp", "rejoin", "reset", "takeover", "crash"
+    for seed, world in run_worlds(faults, world_type=CountedEscapeWorld):
+        assert {escape.is_uncertain for escape in world.store.escapes.values()} == {False}, seed

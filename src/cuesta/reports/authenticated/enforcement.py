@@ -67,9 +67,10 @@ def log_earlier_entry(collar: ObservedCollar, order: CounterOrder, entry: Contai
     """Log a delayed or repeated report if it shows an escape, or can be the first return from one."""
     time = entry.timestamp + order.clock_offset_s
     entry = _set_time(entry, min(time, order.enforced_at))
-    if entry.is_escaped or (entry.report_number or 0) < order.logged_number or is_delayed_walk(entry):
+    is_escaping = entry.is_escaped or collar.record.is_escaped
+    if is_escaping or (entry.report_number or 0) < order.logged_number or is_delayed_walk(entry):
         collar.observation.add_unsaved_report(entry)
-    if entry.is_escaped and entry.escape_count != order.escape_count:
+    if is_escaping and entry.escape_count != order.escape_count:
         log_known_state(collar, order, entry.arrived_at)  # A restore can have lost the return.
 
 

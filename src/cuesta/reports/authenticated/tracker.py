@@ -146,7 +146,7 @@ class AuthenticatedTracker(Struct, gc=False):
         report = convert_report(source)
         if compute_fingerprint(uplink) == self._fingerprint:
             return Reading(Novelty.COPY, report)
-        if report.active and number != self.order.enforcement_number:
+        if report.active:
             position = resolve_position(collar, report)
             is_plausible = position is None or is_plausible_fix(collar, position, report.active)
             self._apply_enforcement(collar, uplink, source, report, number, is_plausible, now)

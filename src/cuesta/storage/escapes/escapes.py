@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Mapping, Sequence
+from itertools import groupby
 from typing import Any
 
 import msgspec
@@ -122,8 +123,23 @@ async def record_escapes(
 
     Both mappings have DevEUIs as keys. The transaction must hold the locks of these collars' contacts.
     """
-    if not reports:
-        return set(), []
+    escaped_dev_euis: set[str] = set()
+    events: list[NewEvent] = []
+    # In a database outage, a collar can have reported in the protocols from before and after an upgrade.
+    runs = {
+        dev_eui: [list(run) for _, run in groupby(entries, lambda entry: entry.report_number is None)] or [[]]
+        for dev_eui, entries in reports.items()
+    }
+    while batch := {dev_eui: remaining.pop(0) for dev_eui, remaining in runs.items() if remaining}:
+        batch_dev_euis, batch_events = await _apply_reports(connection, batch, ranch_ids)
+        escaped_dev_euis = escaped_dev_euis.difference(batch) | batch_dev_euis
+        events += batch_events
+    return escaped_dev_euis, events
+
+
+async def _apply_reports(
+    connection: Connection, reports: Mapping[str, Sequence[ContainmentReport]], ranch_ids: Mapping[str, str]
+) -> tuple[set[str], list[NewEvent]]:
     await connection.execute(_LOCK_CONTACTS, list(reports))
     new_reports = await _insert_reports(connection, reports)
     escapes: dict[str, Sequence[Escape]] = {}
@@ -136,7 +152,9 @@ async def record_escapes(
         for report in set(log.add_reports(new_reports[dev_eui])).difference(new_reports[dev_eui]):
             await connection.execute(_UPDATE_REPORT, dev_eui, report.digest, report.reported_at, report)
         escapes[dev_eui] = log.list_escapes()
-        rows += (_describe_escape(dev_eui, each) for each in escapes[dev_eui] if each not in stored_escapes)
+        rows += (
+            _describe_escape(dev_eui, escape) for escape in escapes[dev_eui] if escape not in stored_escapes
+        )
         if _is_in_progress(stored_escapes) or _is_in_progress(escapes[dev_eui]):
             latest = escapes[dev_eui][-1]
             states.append(_describe_state(dev_eui, latest.end or latest.last))
