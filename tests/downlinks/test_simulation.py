@@ -6,11 +6,14 @@ from cuesta.integrations.tts.api import TtsApi
 from cuesta.reconciler.downlinks.machine import TRANSITIONS, DownlinkState, Effect, Signal
 from cuesta.reconciler.downlinks.tracker import DownlinkTracker
 from tests.downlinks.lost_webhooks import LostWebhookWorld
-from tests.downlinks.world import World
+from tests.downlinks.world import Protocol3World, World
 
 
-def test_no_fragment_is_superseded_or_uncharged_and_no_other_item_is_lost():
-    assert {seed: violations for seed in range(100) if (violations := World(seed).run().violations)} == {}
+@pytest.mark.parametrize(("world_type", "seed_count"), [(World, 100), (Protocol3World, 40)])
+def test_no_fragment_is_superseded_or_uncharged_and_no_other_item_is_lost(world_type, seed_count):
+    assert {
+        seed: violations for seed in range(seed_count) if (violations := world_type(seed).run().violations)
+    } == {}
 
 
 def test_the_servers_frames_are_charged_although_webhooks_are_lost_and_owners_crash():

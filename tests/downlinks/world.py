@@ -15,6 +15,7 @@ from cuesta.lorawan.server_records import FrameLog
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fragment import PORT, decode_fragment
 from cuesta.protocol.records import CollarRecord
+from cuesta.protocol.v3.collar import Protocol3Collar
 from cuesta.reconciler.airtime.charges import Charges
 from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.links.windows import find_window
@@ -53,6 +54,8 @@ async def _fetch_empty_log(*_):
 
 
 class World:
+    collar_type = Collar
+
     def __init__(self, seed):
         self.violations = []
         self.counts = Counter()
@@ -70,7 +73,9 @@ class World:
         )
         self.server = {"tts": TtsServer, "chirpstack": ChirpStackServer}[server_name](self)
         self.store = Store(self.network)
-        self._collars = {dev_eui: Collar(dev_eui, KEY) for dev_eui in (f"{index:016X}" for index in range(4))}
+        self._collars = {
+            dev_eui: self.collar_type(dev_eui, KEY) for dev_eui in (f"{index:016X}" for index in range(4))
+        }
         self._spreading_factors = stream.choice([[7], [7, 9], [9, 12]])
         self._charges = defaultdict(list)
         # The other service has pushed these payloads, and they are not yet sent.
@@ -102,8 +107,8 @@ class World:
 
     def check_enqueue(self, dev_eui, payload):
         self.counts["enqueues"] += 1
-        version = decode_fragment(payload).transfer.version
-        if version < current_node.get().loaded_records[dev_eui].assignments[-1].version:
+        version = decode_fragment(payload).transfer.version  # A command has version 0.
+        if 0 < version < current_node.get().loaded_records[dev_eui].assignments[-1].version:
             self.violations.append(f"a superseded fragment of version {version} was enqueued for {dev_eui}")
 
     def transmit_item(self, dev_eui, gateway_id, channel, item):
@@ -194,7 +199,7 @@ class World:
                 address,
                 self.server.get_timestamp() - 0.2,
                 frame_counter,
-                PORT,
+                collar.report_port,
                 collar.build_report(CENTER, 90),
                 stream.choice([868_100_000, 867_100_000]),
                 stream.choice(self._spreading_factors),
@@ -253,3 +258,9 @@ class World:
         owner, standby = self._nodes
         self._nodes = [standby, Node(self)]
         await owner.crash()
+
+
+class Protocol3World(World):
+    """Its collars have no public key at first, so commands share their queues with the fragments."""
+
+    collar_type = Protocol3Collar

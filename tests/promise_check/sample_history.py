@@ -32,10 +32,10 @@ def build_attempt(time, key, status, code=None):
     return build_record("attempt", time, key=key, status=status, **outcome)
 
 
-def build_report(label, time, version, containment):
+def build_report(label, time, version, containment, escape_count):
     fields = {"dev_eui": DEV_EUI, "containment": containment, "receipts": [["confirmed", version]]}
     return {
-        f"{label} report": build_record("report", time, report_id=label, **fields),
+        f"{label} report": build_record("report", time, report_id=label, escape_count=escape_count, **fields),
         f"{label} webhook": build_record("webhook", time + 0.2, report_id=label, status=204),
     }
 
@@ -92,20 +92,20 @@ def build_sample_history():
         "repeated attempt": build_attempt(11, "edit", 201),
         "downlink": build_record("downlink", 15, queue_length=1),
         "activation": build_record("enforcement", 15, dev_eui=DEV_EUI, version=1, rings=RINGS),
-        **build_report("first", 20, 1, "contained"),
+        **build_report("first", 20, 1, "contained", 0),
         "split": build_operation("split", 25, {"id": "calves", "dev_euis": [DEV_EUI]}),
         "herds": build_record("herds", 30, items=[build_herd("cows"), build_herd("calves")]),
         "empty herd": build_operation("split", 32, {"id": "empty"}),
         "join": build_operation("join", 35, {"dev_euis": [DEV_EUI]}) | {"target": {"herd_id": "calves"}},
-        **build_report("escape", 40, 1, "escaped"),
+        **build_report("escape", 40, 1, "escaped", 1),
         "escape read": build_record("collars", 45, items=[build_collar(1, "escaped")]),
-        **build_report("return", 50, 1, "contained"),
+        **build_report("return", 50, 1, "contained", 2),
         "return read": build_record("collars", 55, items=[build_collar(1, "contained")]),
         "failed attempt": build_attempt(60, "refused", 503, "store_unavailable"),
         "refused attempt": build_attempt(61, "refused", 429, "queue_full"),
         "release": build_operation("release", 70, None, 2, [fence_group | {"after": None}]),
         "removal": build_record("enforcement", 75, dev_eui=DEV_EUI, version=2, rings=[]),
-        **build_report("removal", 80, 2, "no_fence"),
+        **build_report("removal", 80, 2, "no_fence", 2),
         "revocation": build_record("revocation", 81, token_id="token"),
         "token use": build_record("token_use", 82, token_id="token", status=401),
         "skewed read": build_record("skewed_read", 83, status=503),

@@ -46,6 +46,7 @@ PLANTED_VIOLATIONS = {
     "check_flags": (("return read", "items", 0, "flags"), ["key_mismatch"]),
     "check_escape_events": (("final", "events", 0, "type"), "battery_low"),
     "check_extra_escape_events": (("escape report", "containment"), "contained"),
+    "check_counted_escape_events": (("removal report", "escape_count"), 4),
     "check_shown_escapes": (("escape read", "items", 0, "containment"), "contained"),
     "check_shown_returns": (("return read", "items", 0, "containment"), "escaped"),
     "check_event_followers": (("streamed_event 2", "event", "sequence"), 3),

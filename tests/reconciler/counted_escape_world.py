@@ -25,6 +25,7 @@ COUNTED_FAULTS = (
     "former_owner",
     "invention",
 )
+_COUNTER_RANGE = 2**15  # The protocol completes no counter that is further below the highest.
 _OUTSIDE = CENTER[0] + 5000, CENTER[1]
 
 
@@ -140,7 +141,8 @@ class CountedEscapeWorld(EscapeWorld):
         is_misrouted = self._former_ranch and self._has_fault("former_owner", 0.15)
         payload = self._handle_uplink(self._former_ranch if is_misrouted else self._ranch, uplink)
         self._delivered_uplinks.append(uplink)
-        if (counter := self._counters.get(uplink.payload)) is not None:
+        counter = self._counters.get(uplink.payload)
+        if counter is not None and counter >= self._highest_counter - _COUNTER_RANGE:
             self.store.accepted_counters.add(counter)
             self._highest_counter = max(self._highest_counter, counter)
         if self._has_fault("crash") and len(self._true_counts) > 1:

@@ -5,12 +5,28 @@ import copy
 import time
 
 from cuesta.protocol.report import decode_report
+from cuesta.protocol.v3 import report_codec
 from tests.reproductions.support.responses import send_request
 from tests.reproductions.support.shapes import SOUTH, WEST
 from tests.reproductions.support.times import format_time
 
 OUTSIDE_POSITION = (-900, -900)
 MAX_WEBHOOK_RETRY_COUNT = 8
+
+
+def read_legacy_report(payload):
+    """Return the containment, the escape count, the active receipt and the stored ones, or None for each."""
+    report = decode_report(payload)
+    containment, receipt = (
+        (report.active.containment, report.active.receipt) if report.active else (None, None)
+    )
+    return containment, None, receipt, (report.stored, *report.earlier_stored)
+
+
+def read_protocol_3_report(payload):
+    report = report_codec.decode_report(payload)
+    stored_receipts = report.stored_receipt, *report.earlier_receipts
+    return report.containment, report.escape_count, report.active_receipt, stored_receipts
 
 
 class CollarRunner:
@@ -69,9 +85,10 @@ class CollarRunner:
             self.receive_downlink()
 
     def record_report(self, uplink):
-        report = decode_report(base64.b64decode(uplink["uplink_message"]["frm_payload"]))
-        receipts = [("confirmed", report.active and report.active.receipt)]
-        receipts += [("stored", receipt) for receipt in (report.stored, *report.earlier_stored)]
+        payload = base64.b64decode(uplink["uplink_message"]["frm_payload"])
+        read_payload = read_protocol_3_report if self.animal.protocol == 3 else read_legacy_report
+        containment, escape_count, active, stored = read_payload(payload)
+        receipts = [("confirmed", active), *(("stored", receipt) for receipt in stored)]
         report_id = f"{self.animal.dev_eui}/{len(self.sent_uplinks)}"
         self.sent_uplinks.append((uplink, report_id))
         self.client.write_record(
@@ -79,8 +96,13 @@ class CollarRunner:
             report_id=report_id,
             dev_eui=self.animal.dev_eui,
             frame_counter=self.animal.frame_counter,
-            containment=report.active and report.active.containment.name.lower(),
-            receipts=[(kind, each.version) for kind, each in receipts if each and each.version and each.tag],
+            containment=None if containment is None else containment.name.lower(),
+            escape_count=escape_count,
+            receipts=[
+                (kind, receipt.version)
+                for kind, receipt in receipts
+                if receipt and receipt.version and receipt.tag
+            ],
         )
         return report_id
 

@@ -20,8 +20,8 @@ NOTIFICATION_TIMEOUT_S = 25
 
 class RecordedRanch(Ranch):
     def __init__(self, cluster, queue_limit):
-        super().__init__(cluster, (2, 2, 2), queue_limit=queue_limit)
-        self.register_animals((2, 2, 1), "heifers")
+        super().__init__(cluster, (2, 3, 3), queue_limit=queue_limit)
+        self.register_animals((3, 2, 1), "heifers")
         self.saved_requests = []
 
 

@@ -7,6 +7,7 @@ import uuid
 
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
+from cuesta.protocol.v3.collar import Protocol3Collar
 from tests.reproductions.support.responses import send_request
 from tests.reproductions.support.shapes import SOUTH, WEST, convert_geometry, get_center
 from tests.reproductions.support.times import format_time
@@ -18,7 +19,11 @@ class Animal:
     def __init__(self, protocol=2):
         self.dev_eui, self.key, self.protocol = f"02C0{os.urandom(6).hex().upper()}", os.urandom(16), protocol
         self.device_id = f"eui-{self.dev_eui.lower()}"
-        self.collar = Collar(self.dev_eui, self.key, REFERENCE_CAPABILITIES if protocol == 2 else None)
+        capabilities = None if protocol == 1 else REFERENCE_CAPABILITIES
+        if protocol == 3:
+            self.collar = Protocol3Collar(self.dev_eui, self.key, capabilities=capabilities)
+        else:
+            self.collar = Collar(self.dev_eui, self.key, capabilities)
         self.position, self.clock_error_s, self.timer_offset_s = get_center(0), 0, 0
         self.has_coverage = True
         self.start_session()
@@ -72,7 +77,7 @@ class Animal:
             "received_at": format_time(time.time()),
             "uplink_message": {
                 "session_key_id": self.session_id,
-                "f_port": 10,
+                "f_port": self.collar.report_port,
                 "f_cnt": self.frame_counter,
                 "frm_payload": base64.b64encode(payload).decode(),
                 "rx_metadata": [

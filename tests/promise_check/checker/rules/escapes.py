@@ -66,6 +66,20 @@ def check_extra_escape_events(history):
             yield event_count <= escape_count, f"collar {dev_eui}: {event_count=} {escape_count=}"
 
 
+def check_counted_escape_events(history):
+    """P8: even with losses and reordering, a protocol 3 collar has one event for each counted escape."""
+    for dev_eui in history.setup["members"]:
+        sent_counts, accepted_counts = (
+            [report["escape_count"] for report in reports if report.get("escape_count") is not None]
+            for reports in (history.reports[dev_eui], history.list_accepted_reports(dev_eui))
+        )
+        if accepted_counts and history.is_in_service(dev_eui, -math.inf, math.inf):
+            min_count = (max(accepted_counts) + 1) // 2 - accepted_counts[0] // 2
+            event_count = len(history.list_events("animal_outside", dev_eui))
+            is_exact = min_count <= event_count <= (max(sent_counts) + 1) // 2
+            yield is_exact, f"collar {dev_eui}: {event_count=} {accepted_counts[-1]=}"
+
+
 def check_shown_escapes(history):
     """ST9: an accepted escape is shown until the collar sends an inside report."""
     for dev_eui in history.setup["members"]:
