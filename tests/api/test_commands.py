@@ -13,8 +13,10 @@ import structlog
 
 from cuesta.cli.common.logins import get_logins_path
 from cuesta.cli.common.session import Session
+from cuesta.proof.signing import sign_statement
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import SavedEdit
+from cuesta.schema.proof import Proof
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 from tests.support.api import ADMIN_TOKEN, EAST_PADDOCK, allocate_dev_euis
 
@@ -141,7 +143,13 @@ async def test_a_proof_verifies_with_the_saved_key_unless_altered(
     assert "3 valid receipt tags" in output
     assert "3 of 3 collars confirmed" in (tmp_path / "proof.html").read_text()
 
-    assert "trusted key" in await run_as_farmer(f"proof verify proof.json --public-key {'0' * 64}", 1)
+    output = await run_as_farmer(f"proof verify proof.json --public-key {'0' * 64}", 1)
+    assert "signed by a key that --public-key does not list" in output
+    statement = Proof.model_validate_json((tmp_path / "proof.json").read_text()).statement
+    (tmp_path / "foreign.json").write_text(sign_statement(statement, bytes(32)).model_dump_json())
+    output = await run_as_farmer("proof verify foreign.json", 1)
+    assert "signed by a key that this login does not trust" in output
+    assert "not valid" not in output
     (tmp_path / "altered.json").write_text((tmp_path / "proof.json").read_text().replace("Ana", "Eva"))
     assert "was altered" in await run_as_farmer("proof verify altered.json", 1)
 

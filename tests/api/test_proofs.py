@@ -8,7 +8,13 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from cuesta.proof.signing import derive_public_key, sign_statement
-from cuesta.proof.verification import InvalidProofError, verify_receipts, verify_signature
+from cuesta.proof.verification import (
+    InvalidProofError,
+    UntrustedKeyError,
+    UnverifiableProofError,
+    verify_receipts,
+    verify_signature,
+)
 from cuesta.protocol.tags import ReceiptKind
 from cuesta.schema.collars import CollarTransfer, CollarUpdate
 from cuesta.schema.proof import ProofSubject, Statement
@@ -57,7 +63,7 @@ def generate_alterations(value):
 async def test_a_proof_states_the_author_and_every_collars_receipts(ranch, content, collar_keys):
     statement = verify_signature(content, PUBLIC_KEY).statement
     (edit,) = statement.edits
-    assert (edit.author, edit.confirmed_count, edit.collar_count) == ("Ana", 1, 3)
+    assert (edit.author, statement.count_confirmed_collars(edit), edit.collar_count) == ("Ana", 1, 3)
     assert [len(assignment.receipts) for assignment in edit.assignments] == [2, 1, 0]
     assert edit.assignments[0].receipts[0].gateway_ids == ["hill", "barn"]
     assert verify_receipts(statement, collar_keys) == 3
@@ -82,13 +88,13 @@ async def test_a_repeated_member_or_a_malformed_document_fails(content):
 
 async def test_a_proof_signed_with_another_key_fails(content):
     proof = sign_statement(verify_signature(content, PUBLIC_KEY).statement, bytes(32))
-    with pytest.raises(InvalidProofError, match="not the trusted key"):
+    with pytest.raises(UntrustedKeyError, match=proof.public_key):
         verify_signature(proof.model_dump_json().encode(), PUBLIC_KEY)
 
 
 async def test_receipt_tags_bind_the_fence_and_need_every_key(content, collar_keys):
     statement = json.loads(content)["statement"]
-    with pytest.raises(InvalidProofError, match="no key"):
+    with pytest.raises(UnverifiableProofError, match="no key"):
         verify_receipts(Statement.model_validate(statement), {})
     statement["edits"][0]["rings"][0][0][0] += 1
     with pytest.raises(InvalidProofError, match="does not match its key and fence"):

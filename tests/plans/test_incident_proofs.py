@@ -98,11 +98,13 @@ async def test_a_proof_holds_each_incident_of_its_animal_and_time(farmer, collar
         {"edit_id": farmer.first_edit["id"]},
     ]:
         incidents = (await fetch_statement(farmer, **query))["incidents"]
-        escape, silence = (each for each in incidents if each["animal_id"] == "NZ-0")
+        *first_report_gaps, escape, silence = (each for each in incidents if each["animal_id"] == "NZ-0")
+        assert [gap["kind"] for gap in first_report_gaps] == ["unknown"] * ("edit_id" in query)
         assert (escape["kind"], escape["ended_as"], silence["kind"]) == ("escaped", "contained", "silent")
         assert escape["started_at"] < escape["ended_at"] == silence["started_at"]
         assert escape["position"] < escape["end_position"]
-    assert (await fetch_statement(farmer, animal_id="NZ-9", start=farmer.get_time(0)))["incidents"] == []
+    incidents = (await fetch_statement(farmer, animal_id="NZ-9", start=farmer.get_time(0)))["incidents"]
+    assert [incident["kind"] for incident in incidents] == ["unknown"]  # This lasts until its first report.
     assert (await fetch_statement(farmer, animal_id="NZ-0", at=farmer.get_time(0.005)))["incidents"] == []
 
 

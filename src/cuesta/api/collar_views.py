@@ -29,6 +29,7 @@ def convert_collar(collar: collar_states.Collar) -> Collar:
         {
             "dev_eui": collar.dev_eui,
             "herd_id": collar.herd_id,
+            "animal_key": collar.animal_key,
             "status": status,
             "has_due_fence": collar.has_due_fence,
             "needs_attention": containment == "escaped" or any(flag != "never_heard" for flag in flags),

@@ -188,6 +188,7 @@ def _describe_herd(record: HerdRecord, later_moves: list[Raw], view: RanchView |
             "previous_count": status.animal_counts["previous"],
             "unfenced_count": status.animal_counts["unfenced"],
             "escaped_count": status.animal_counts["escaped"],
+            "key": status.herd.key,
             "is_released": status.due_move.release_id is not None,
             "version": status.herd.version,
             "last_change": last_change and last_change._asdict(),

@@ -6,12 +6,11 @@ from collections.abc import Sequence
 from typing import Any
 
 from cuesta.domain.handovers import Handover
-from cuesta.domain.history import Period
 from cuesta.geometry.surroundings import select_surroundings
 from cuesta.protocol.fence import Fence
 from cuesta.protocol.report import Containment
 from cuesta.schema.proof import ProofAssignment, ProofSubject, Statement
-from cuesta.storage.escapes.incidents import Incident
+from cuesta.storage.proofs.proof_incidents import AnimalIncident
 from cuesta.storage.proofs.proofs import AssignmentEvidence, Evidence, ReceiptEvidence
 from cuesta.storage.ranches.features import FeatureRecord
 from cuesta.storage.ranches.ranch_records import RanchRecord
@@ -60,19 +59,25 @@ def build_statement(
             "end": end,
             "recorded_since": ranch.recorded_since,
             "periods": periods,
+            "periods_without_collar": [
+                {"started_at": span.start, "ended_at": span.end} for span in evidence.spans_without_collar
+            ],
             "edits": edits,
-            "incidents": [_describe_incident(period, each, now) for period, each in evidence.incidents],
+            "incidents": [_describe_incident(part, now) for part in evidence.incidents],
             "incidents_since": ranch.incidents_since if first_time < (ranch.incidents_since or 0) else None,
             "features": _describe_features(features, evidence),
         }
     )
 
 
-def _describe_incident(period: Period, incident: Incident, now: float) -> dict[str, Any]:
+def _describe_incident(part: AnimalIncident, now: float) -> dict[str, Any]:
+    period, incident = part
     containment = incident.end_containment
     return {
         **incident._asdict(),
+        "animal_key": period.animal_key,
         "animal_id": period.animal_id,
+        "is_truncated": part.is_truncated,
         "ended_at": _omit_future(incident.ended_at, now),
         "ended_as": None if containment is None else Containment(containment).name.lower(),
     }
@@ -94,6 +99,7 @@ def _describe_assignment(assignment: AssignmentEvidence, now: float) -> dict[str
     withdrawn_at = min(interval.withdrawn_at, period.ended_at) if has_left else interval.withdrawn_at
     return {
         "dev_eui": period.dev_eui,
+        "animal_key": period.animal_key,
         "animal_id": period.animal_id,
         "herd_id": period.herd_id,
         "version": interval.version,

@@ -16,6 +16,7 @@ from cuesta.api.local_times import localize_time
 from cuesta.api.problems import ProblemError
 from cuesta.api.proof_views import build_statement
 from cuesta.api.route_class import RANCH_PATH, create_router
+from cuesta.domain.history import Period
 from cuesta.proof.page import render_page
 from cuesta.proof.signing import derive_public_key, sign_statement
 from cuesta.schema.base import (
@@ -31,10 +32,10 @@ from cuesta.schema.notifications import Language
 from cuesta.schema.proof import Proof, ProofSubject, PublicKeys
 from cuesta.storage.connection.database import BULK_TIMEOUT_S
 from cuesta.storage.maintenance.keys import list_public_keys
-from cuesta.storage.proofs import proofs
-from cuesta.storage.proofs.history import find_periods
+from cuesta.storage.proofs import history, proofs
 from cuesta.storage.ranches.features import fetch_features
 from cuesta.storage.ranches.ranch_records import RanchRecord, fetch_ranch
+from cuesta.storage.ranches.transactions import RanchSnapshot
 from cuesta.time_zones import load_time_zone
 
 router = create_router("proofs", prefix="")
@@ -49,7 +50,9 @@ async def _parse_subject(
     edit_id: ResourceId | None = None,
     dev_eui: CollarName | None = None,
     animal_id: Name | None = None,
+    animal_key: ResourceId | None = None,
     herd_id: ResourceId | None = None,
+    herd_key: ResourceId | None = None,
     date: Annotated[
         Annotated[dt.date, REQUIRE_SUPPORTED_YEAR] | None, Query(description="In the ranch's time zone.")
     ] = None,
@@ -57,8 +60,10 @@ async def _parse_subject(
     start: Time = None,
     end: Time = None,
 ) -> ProofSubject:
-    if sum(map(bool, [edit_id, dev_eui, animal_id, herd_id])) != 1:
-        detail = "a proof requires exactly one of edit_id, dev_eui, animal_id and herd_id"
+    if sum(map(bool, [edit_id, dev_eui, animal_id, animal_key, herd_id, herd_key])) != 1:
+        detail = (
+            "a proof requires exactly one of edit_id, dev_eui, animal_id, animal_key, herd_id and herd_key"
+        )
         raise ProblemError(422, "invalid_request", detail)
     if sum(map(bool, [edit_id, date, at, start])) > 1 or (end and not start):
         detail = "edit_id, date, at and start are mutually exclusive, and end requires start"
@@ -67,7 +72,9 @@ async def _parse_subject(
         edit_id=edit_id,
         dev_eui=dev_eui,
         animal_id=animal_id,
+        animal_key=animal_key,
         herd_id=herd_id,
+        herd_key=herd_key,
         date=date,
         at=at,
         start=start,
@@ -103,12 +110,10 @@ async def _build_proof(context: ApiContext, ranch_id: str, subject: ProofSubject
             evidence = await proofs.fetch_edit_evidence(ranch, subject.edit_id)
         else:
             start, end = _resolve_times(record, subject, now)
-            periods = await find_periods(
-                ranch, dev_eui=subject.dev_eui, animal_id=subject.animal_id, herd_id=subject.herd_id
-            )
+            periods = await _find_periods(ranch, subject)
             evidence = await proofs.fetch_period_evidence(ranch, periods, start, end)
             earlier_periods = [period for period in periods if period.ended_at <= start]
-            if earlier_periods and not evidence.periods and subject.herd_id is None:
+            if earlier_periods and not evidence.periods and not (subject.herd_id or subject.herd_key):
                 evidence.periods.append(max(earlier_periods, key=lambda period: period.ended_at))
         features = await fetch_features(ranch.connection, ranch_id, get_args(FeatureKind))
     return await asyncio.to_thread(
@@ -117,6 +122,19 @@ async def _build_proof(context: ApiContext, ranch_id: str, subject: ProofSubject
             context.settings.signing_key,
         )
     )
+
+
+async def _find_periods(ranch: RanchSnapshot, subject: ProofSubject) -> list[Period]:
+    if subject.dev_eui:
+        return await history.find_collar_periods(ranch, subject.dev_eui)
+    if subject.animal_id:
+        return await history.find_animal_periods(
+            ranch, await history.find_animal_keys(ranch, subject.animal_id)
+        )
+    if subject.animal_key:
+        return await history.find_animal_periods(ranch, [subject.animal_key])
+    herd_key = subject.herd_key or await history.find_herd_key(ranch, subject.herd_id or "")
+    return await history.find_herd_periods(ranch, herd_key)
 
 
 def _resolve_times(ranch: RanchRecord, subject: ProofSubject, now: float) -> tuple[float, float]:

@@ -78,6 +78,7 @@ async def update_collar(
             key=_decode_key(request.key),
             key_consent=_build_key_consent(caller, request),
             animal_id=request.animal_id if "animal_id" in request.model_fields_set else ...,
+            is_same_animal=request.is_same_animal,
             has_wrong_clock=request.wrong_clock,
         )
         return await _fetch_changed_collar(ranch, outcome)

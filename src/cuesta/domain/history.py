@@ -2,11 +2,10 @@
 
 import math
 from collections.abc import Iterable, Mapping, Sequence
+from itertools import groupby
 from typing import Literal, NamedTuple
 
-from cuesta.domain.ear_tags import normalize_ear_tag
-
-EndReason = Literal["regrouped", "retagged", "retired", "replaced", "transferred"]
+EndReason = Literal["regrouped", "renamed", "retagged", "retired", "replaced", "transferred"]
 
 
 class Span(NamedTuple):
@@ -28,6 +27,7 @@ class Period(NamedTuple):
     """A collar was in service on one animal and in one herd."""
 
     dev_eui: str
+    animal_key: str
     animal_id: str | None
     herd_key: str | None
     herd_id: str | None
@@ -35,7 +35,7 @@ class Period(NamedTuple):
     memberships: tuple[Membership, ...]
     # The collar's next period, in any ranch, starts at this time. Until then it can be on this animal.
     reassigned_at: float
-    animal_span: Span  # This includes the adjacent periods in which the collar was on the same animal.
+    wearing: Span  # This includes the adjacent periods in which the collar was on the same animal.
 
     @property
     def is_retired(self) -> bool:
@@ -83,29 +83,37 @@ class Interval(NamedTuple):
 
 
 def merge_periods(periods: Iterable[Period]) -> list[Period]:
-    """Join each period that ended without a reason with the next, and extend each `animal_span`.
+    """Join each period that ended without a reason with the next, and extend each `wearing`.
 
     `periods` are in order for each collar.
     """
-    merged: list[Period] = []
-    for period in periods:
-        if merged and (last := merged[-1]).dev_eui == period.dev_eui and not last.has_left_service:
-            if _has_same_ear_tag(last, period):
-                period = period._replace(animal_span=Span(last.animal_span.start, period.ended_at))
-            if last.end_reason is None:
-                period = period._replace(memberships=merged.pop().memberships + period.memberships)
-        merged.append(period)
-    for index in reversed(range(len(merged) - 1)):
-        period, later = merged[index : index + 2]
-        # Entering an ear tag ends nothing, but does not show that the animal wore the collar before.
-        is_same_animal = period.animal_id is None or _has_same_ear_tag(period, later)
-        if period.dev_eui == later.dev_eui and not period.has_left_service and is_same_animal:
-            merged[index] = period._replace(animal_span=Span(period.animal_span.start, later.animal_span.end))
-    return merged
+    wearings: list[list[Period]] = []
+    for _, animal_periods in groupby(periods, lambda period: (period.dev_eui, period.animal_key)):
+        last = None
+        for period in animal_periods:
+            if last is None or last.has_left_service:
+                wearings.append([])
+            elif last.end_reason is None:
+                period = period._replace(memberships=wearings[-1].pop().memberships + period.memberships)
+            wearings[-1].append(last := period)
+    return [
+        period._replace(wearing=Span(wearing[0].started_at, wearing[-1].ended_at))
+        for wearing in wearings
+        for period in wearing
+    ]
 
 
-def _has_same_ear_tag(first: Period, second: Period) -> bool:
-    return normalize_ear_tag(first.animal_id or "") == normalize_ear_tag(second.animal_id or "")
+def list_uncovered_spans(periods: Iterable[Period], start: float, end: float) -> list[Span]:
+    """Return the parts of `start` to `end` that none of `periods`, which all overlap that time, covers."""
+    spans = []
+    covered_until = None
+    for started_at, ended_at in sorted((period.started_at, period.ended_at) for period in periods):
+        if started_at > (gap_start := covered_until or start):
+            spans.append(Span(gap_start, started_at))
+        covered_until = max(gap_start, ended_at)
+    if covered_until is None or covered_until < end:
+        spans.append(Span(covered_until or start, end))
+    return spans
 
 
 def list_release_intervals(period: Period, retired_versions: Iterable[CohortVersion]) -> dict[int, Interval]:

@@ -1,6 +1,7 @@
 """Draws a statement's fences and escapes among its paddocks and hazards. SVG units are metres, north up."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
@@ -9,7 +10,7 @@ from shapely.geometry.base import BaseGeometry
 
 from cuesta.geometry.surroundings import clip_to_box
 from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE, Point, convert_to_degrees, subtract_points
-from cuesta.schema.proof import ProofEdit, ProofFeature, ProofIncident
+from cuesta.schema.proof import ProofEdit, ProofFeature, ProofIncident, Statement
 
 # This assumes a sphere, which is accurate to 0.6% everywhere.
 _METRES_PER_GRID_UNIT = 111_195 / GRID_UNITS_PER_DEGREE
@@ -18,6 +19,7 @@ _ZOOM_OUT_FACTOR = 1.6  # This is the view's size, relative to what it must show
 _MIN_WIDTH_M = 100.0
 _MAX_LABEL_COUNT = 16
 _MAX_MARKED_ESCAPE_COUNT = 200
+_FENCE_COLOUR_COUNT = 6  # proof.css defines them.
 # This is the size of a label's character, as fractions of the view's width.
 _CHARACTER_WIDTH, _CHARACTER_HEIGHT = 0.014, 0.035
 
@@ -31,10 +33,26 @@ class Label(NamedTuple):
     y: float
 
 
+class DrawnFence(NamedTuple):
+    """Edits with the same rings share one."""
+
+    number: int
+    path: str
+    name: str | None
+    was_due: bool
+    is_confirmed: bool
+
+    @property
+    def css_classes(self) -> str:
+        states = [("not-due", self.was_due), ("unconfirmed", self.is_confirmed)]
+        names = [name for name, is_true in states if not is_true]
+        return " ".join([f"colour-{(self.number - 1) % _FENCE_COLOUR_COUNT}", *names])
+
+
 class MapView(NamedTuple):
     transform: str  # This converts metres to percentages of the view's width.
-    fence_paths: list[str]
-    unconfirmed_paths: set[str]  # No collar has confirmed these elements of `fence_paths`.
+    fences: list[DrawnFence]
+    fence_labels: list[Label]
     previous_paths: list[str]
     labels: list[Label]
     markers: list[Label]
@@ -43,12 +61,30 @@ class MapView(NamedTuple):
 
 
 class MapDrawer:
-    def __init__(self, origin: Point, features: Sequence[ProofFeature]) -> None:
-        self._origin = origin
+    def __init__(self, statement: Statement) -> None:
+        """One of the statement's edits must have rings."""
+        edits = [edit for edit in statement.list_edits_by_due_time() if edit.rings]
+        self._origin = origin = edits[0].rings[0][0]
         self._longitude_scale = math.cos(math.radians(convert_to_degrees(origin)[1]))
         # Hazards get their labels first.
-        self._features = sorted(features, key=lambda feature: feature.kind != "hazard")
+        self._features = sorted(statement.features, key=lambda feature: feature.kind != "hazard")
         self._tree = shapely.STRtree([self._project_feature(feature) for feature in self._features])
+        edits_by_path = defaultdict(list)
+        for edit in edits:
+            edits_by_path[self._build_path(edit.rings, "Z")].append(edit)
+        self._fences: dict[str, DrawnFence] = {}  # The key is an edit's id.
+        for number, (path, equal_edits) in enumerate(edits_by_path.items(), 1):
+            fence = DrawnFence(
+                number,
+                path,
+                name=next((edit.paddock_name for edit in equal_edits if edit.paddock_name), None),
+                was_due=any(map(statement.was_due, equal_edits)),
+                is_confirmed=any(map(statement.count_confirmed_collars, equal_edits)),
+            )
+            self._fences |= dict.fromkeys((edit.id for edit in equal_edits), fence)
+
+    def get_fence(self, edit: ProofEdit) -> DrawnFence | None:
+        return self._fences.get(edit.id)
 
     def build_layer_path(self, kind: str, shape: str) -> str:
         """Return the path data of all features of one `kind` and `shape`, which all views share."""
@@ -58,7 +94,7 @@ class MapDrawer:
 
     def build_view(self, edits: Sequence[ProofEdit], escapes: Sequence[ProofIncident] = ()) -> MapView:
         """Frame the fences of `edits`, of which one must have rings, and mark the numbered `escapes`."""
-        fences = [edit.rings for edit in edits if edit.rings]
+        fences = {self._fences[edit.id]: edit.rings for edit in edits if edit.rings}
         previous_fences = [handover.rings for edit in edits for handover in edit.handovers]
         marked_points = [
             (kind, str(number), point)
@@ -66,7 +102,7 @@ class MapDrawer:
             for kind, point in [("return", escape.end_position), ("escape", escape.position)]
             if point
         ]
-        points = [corner for fence in fences + previous_fences for corner in fence[0]]
+        points = [corner for fence in [*fences.values(), *previous_fences] for corner in fence[0]]
         xs, ys = zip(*map(self._project_point, points + [each[2] for each in marked_points]), strict=True)
         extent = max(max(xs) - min(xs), (max(ys) - min(ys)) * _ASPECT_RATIO)
         width = max(extent * _ZOOM_OUT_FACTOR, _MIN_WIDTH_M)
@@ -78,13 +114,16 @@ class MapDrawer:
 
         magnitude = 10.0 ** math.floor(math.log10(width / 4))
         bar_m = max(step * magnitude for step in (1, 2, 5) if step * magnitude <= width / 4)
-        fence_paths = dict.fromkeys(self._build_path(fence, "Z") for fence in fences)
-        confirmed_paths = {self._build_path(edit.rings, "Z") for edit in edits if edit.confirmed_count}
+        fence_paths = {fence.path for fence in fences}
         previous_paths = dict.fromkeys(self._build_path(fence, "Z") for fence in previous_fences)
         return MapView(
             transform=f"scale({100 / width:.6g}) translate({-left:.1f} {-top:.1f})",
-            fence_paths=list(fence_paths),
-            unconfirmed_paths=fence_paths.keys() - confirmed_paths,
+            fences=list(fences),
+            fence_labels=[
+                create_label(fence.css_classes, str(fence.number), self._find_interior_point(rings))
+                for fence, rings in list(fences.items())[:_MAX_LABEL_COUNT]
+                if len(fences) > 1
+            ],
             previous_paths=[path for path in previous_paths if path not in fence_paths],
             labels=[
                 create_label(feature.kind, feature.name, point)
@@ -118,6 +157,11 @@ class MapDrawer:
                 labels.append((feature, (x, point.y)))
                 boxes.append(box)
         return labels
+
+    def _find_interior_point(self, rings: Sequence[Sequence[Point]]) -> tuple[float, float]:
+        shell, *holes = (list(map(self._project_point, ring)) for ring in rings)
+        point = shapely.Polygon(shell, holes).representative_point()
+        return point.x, point.y
 
     def _project_point(self, point: Point) -> tuple[float, float]:
         x, y = subtract_points(point, self._origin)

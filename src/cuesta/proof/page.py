@@ -1,6 +1,7 @@
 """The printable page of a proof: one self-contained HTML file without scripts."""
 
 import tomllib
+from collections.abc import Iterable
 from datetime import datetime
 from functools import lru_cache
 from importlib.resources import files
@@ -10,7 +11,7 @@ from jinja2 import Environment, PackageLoader, StrictUndefined
 from cuesta.proof.maps import MapDrawer
 from cuesta.protocol.fence import Point, convert_to_degrees
 from cuesta.schema.notifications import Language
-from cuesta.schema.proof import Proof
+from cuesta.schema.proof import Proof, ProofAssignment, ProofEdit
 from cuesta.time_zones import load_time_zone
 
 PHRASES = tomllib.loads((files("cuesta.proof") / "phrases.toml").read_text(encoding="utf-8"))
@@ -27,7 +28,7 @@ _environment = Environment(
 def render_page(proof: Proof, language: Language = "en") -> str:
     statement = proof.statement
     time_zone = load_time_zone(statement.time_zone)
-    origin = next((edit.rings[0][0] for edit in statement.edits if edit.rings), None)
+    has_fence = any(edit.rings for edit in statement.edits)
 
     @lru_cache(maxsize=4096)
     def format_time(value: datetime) -> str:
@@ -42,14 +43,22 @@ def render_page(proof: Proof, language: Language = "en") -> str:
         statement=statement,
         language=language,
         phrases=PHRASES[language],
-        drawer=origin and MapDrawer(origin, statement.features),
+        edits=statement.list_edits_by_due_time(),
+        drawer=MapDrawer(statement) if has_fence else None,
         format_time=format_time,
         format_period=format_period,
         uncertain_edits=statement.list_uncertain_edits(),
         format_position=_format_position,
+        format_versions=format_versions,
     )
     stream.enable_buffering(1000)  # A long proof has millions of small strings.
     return "".join(stream)
+
+
+def format_versions(assignments: Iterable[ProofAssignment], edit: ProofEdit) -> str:
+    """A collar that joins a herd gets its fence under a later version than `edit.version`."""
+    versions = sorted({assignment.version for assignment in assignments}) or [edit.version]
+    return ", ".join(map(str, versions))
 
 
 def _format_position(point: Point | None) -> str:

@@ -1,7 +1,7 @@
 """Offline verification of a proof.
 
 The signature is checked on the document as parsed, before any model can drop or normalize a field, and
-against a key that the caller trusts, never the one in the document.
+counts only if the caller trusts its key.
 """
 
 import json
@@ -21,26 +21,37 @@ from cuesta.schema.proof import Proof, ProofAssignment, ProofReceipt, Statement
 
 
 class InvalidProofError(Exception):
-    """The document is malformed, was altered, or was not signed with the trusted key."""
+    """The document cannot be accepted. Unless a subclass applies, it is malformed or was altered."""
+
+
+class UnverifiableProofError(InvalidProofError):
+    """The document may be genuine, but the verifier lacks what would show that."""
+
+
+class UntrustedKeyError(UnverifiableProofError):
+    """The signature matches the document's own `public_key`, which anyone can have generated."""
+
+    def __init__(self, public_key: str) -> None:
+        super().__init__(f"it is signed by the key {public_key}, which is not a trusted key")
+        self.public_key = public_key
 
 
 def verify_signature(content: bytes, *trusted_public_keys: bytes) -> Proof:
     """Return the proof in ``content``, or raise InvalidProofError."""
     document = _parse_document(content)
-    trusted_keys = [key.hex() for key in trusted_public_keys]
-    if document["public_key"] not in trusted_keys:
-        raise InvalidProofError(f"public_key is not the trusted key {' or '.join(trusted_keys)}")
-    trusted_public_key = bytes.fromhex(document["public_key"])
     try:
+        public_key = bytes.fromhex(document["public_key"])
         signature = bytes.fromhex(document["signature"])
         message = encode_canonical(document["statement"])
-        Ed25519PublicKey.from_public_bytes(trusted_public_key).verify(signature, message)
+        Ed25519PublicKey.from_public_bytes(public_key).verify(signature, message)
     except (InvalidSignature, TypeError, ValueError):
         raise InvalidProofError("the signature does not match: the proof was altered") from None
+    if document["public_key"] not in [key.hex() for key in trusted_public_keys]:
+        raise UntrustedKeyError(public_key.hex())
     try:
         return Proof.model_validate(document)
     except ValidationError:
-        raise InvalidProofError("this version of cuesta does not support the statement's format") from None
+        raise UnverifiableProofError("this version of cuesta does not support its format") from None
 
 
 def verify_receipts(statement: Statement, collar_keys: Mapping[str, Sequence[bytes]]) -> int:
@@ -66,7 +77,7 @@ def _verify_assignment(
     for receipt in entry.receipts:
         assignment = _add_handover(move, receipt, stated_fingerprints)
         if not keys:
-            raise InvalidProofError(f"no key was given for collar {entry.dev_eui}")
+            raise UnverifiableProofError(f"no key was given for collar {entry.dev_eui}")
         kind = ReceiptKind(receipt.kind)
         tag = bytes.fromhex(receipt.tag)
         if not any(verify_receipt_tag(kind, key, entry.dev_eui, assignment, tag) for key in keys):

@@ -78,6 +78,11 @@ class CollarUpdate(HerdChoice, KeyChangeConsent):
     herd_id: ResourceId | None = None
     key: HexKey | None = Field(default=None, repr=False)
     animal_id: Name | None = None
+    is_same_animal: StrictBool | None = Field(
+        default=None,
+        description="Whether the collar stays on its animal if `animal_id` changes. By default, it does "
+        "only for a first ear tag.",
+    )
     wrong_clock: StrictBool | None = Field(default=None, description="False clears that flag.")
 
 
@@ -127,6 +132,7 @@ class CollarContact(ResponseModel):
 
 class Collar(CollarContact):
     herd_id: str
+    animal_key: str = Field(description="Identifies the animal in its ranch, and never changes.")
     status: CollarStatus
     has_due_fence: bool = Field(description="Whether it has confirmed the fence that is due.")
     needs_attention: bool = Field(description="Whether the animal has escaped or the collar has a fault.")

@@ -19,6 +19,7 @@ _STORED_UNTIL = "The time of the last move up to which all collars have stored t
 
 class Herd(ResponseModel):
     id: str
+    key: str = Field(description="Identifies the herd, and never changes.")
     readiness: Literal["ready", "waiting", "needs_attention", "no_fence"]
     collar_count: int
     ready_count: int = Field(description="Collars that have confirmed the fence that is due.")

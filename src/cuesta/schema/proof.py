@@ -1,6 +1,7 @@
 """The signed proof of arrival. A statement contains no floats, which keeps its canonical form portable."""
 
 import datetime as dt
+import math
 from typing import Literal
 
 from pydantic import ConfigDict, Field
@@ -41,6 +42,7 @@ class ProofAssignment:
     """An edit's fence as assigned to one collar under one version. Format 1 lacks the optional fields."""
 
     dev_eui: str
+    animal_key: str | None = None
     animal_id: str | None
     herd_id: str | None = None
     version: int
@@ -55,10 +57,6 @@ class ProofAssignment:
     )
     possible_until: dt.datetime | None = Field(default=None, description="Null while it still can.")
     receipts: list[ProofReceipt]
-
-    @property
-    def is_confirmed(self) -> bool:
-        return any(receipt.kind == "confirmed" for receipt in self.receipts)
 
 
 class ProofEdit(ResponseModel):
@@ -82,28 +80,32 @@ class ProofEdit(ResponseModel):
     def collar_count(self) -> int:
         return len({each.dev_eui for each in self.assignments})
 
-    @property
-    def confirmed_count(self) -> int:
-        return len({each.dev_eui for each in self.assignments if each.is_confirmed})
-
 
 class ProofPeriod(ResponseModel):
     """A collar was in service on one animal and in one herd."""
 
     dev_eui: str
+    animal_key: str | None = None
     animal_id: str | None
+    herd_key: str | None = None
     herd_id: str | None
     started_at: dt.datetime
     ended_at: dt.datetime | None
-    end_reason: Literal["regrouped", "retagged", "retired", "replaced", "transferred"] | None
+    end_reason: Literal["regrouped", "renamed", "retagged", "retired", "replaced", "transferred"] | None
+
+
+class ProofSpan(ResponseModel):
+    started_at: dt.datetime
+    ended_at: dt.datetime
 
 
 class ProofIncident(ResponseModel):
     """A period in which an animal was not known to be contained. Positions are in 1e-5 degrees."""
 
     dev_eui: str
+    animal_key: str | None = None
     animal_id: str | None
-    kind: Literal["escaped", "unfenced", "silent", "unrecorded", "unknown_fence"]
+    kind: Literal["escaped", "unfenced", "silent", "unknown", "unrecorded", "unknown_fence"]
     started_at: dt.datetime
     ended_at: dt.datetime | None
     version: int | None = Field(description="The active version at its start.")
@@ -114,6 +116,10 @@ class ProofIncident(ResponseModel):
     )
     is_uncertain: bool = Field(
         default=False, description="The escape can have had other times, or be a part of an adjacent one."
+    )
+    is_truncated: bool = Field(
+        default=False,
+        description="The collar left the animal at `ended_at`, and no report ended the incident.",
     )
 
 
@@ -132,7 +138,9 @@ class ProofSubject(ResponseModel):
     edit_id: str | None = None
     dev_eui: str | None = None
     animal_id: str | None = None
+    animal_key: str | None = None
     herd_id: str | None = None
+    herd_key: str | None = None
     date: dt.date | None = None
     at: dt.datetime | None = None
     start: dt.datetime | None = None
@@ -140,7 +148,7 @@ class ProofSubject(ResponseModel):
 
 
 class Statement(ResponseModel):
-    format: Literal["cuesta-proof-1", "cuesta-proof-2", "cuesta-proof-3"] = "cuesta-proof-3"
+    format: Literal["cuesta-proof-1", "cuesta-proof-2", "cuesta-proof-3", "cuesta-proof-4"] = "cuesta-proof-4"
     ranch_id: str
     ranch_name: str
     time_zone: str
@@ -152,6 +160,9 @@ class Statement(ResponseModel):
         default=None, description="Before this time, herds and ear tags are those of this time."
     )
     periods: list[ProofPeriod] = Field(default=[])
+    periods_without_collar: list[ProofSpan] = Field(
+        default=[], description="When the subject had no collar in service, so that nothing is known of it."
+    )
     edits: list[ProofEdit]
     incidents: list[ProofIncident] = Field(default=[])
     incidents_since: dt.datetime | None = Field(
@@ -164,14 +175,50 @@ class Statement(ResponseModel):
         """Return whether the format states incidents, so that an empty list means that there were none."""
         return self.format not in ("cuesta-proof-1", "cuesta-proof-2")
 
+    def is_confirmed(self, assignment: ProofAssignment) -> bool:
+        """Return whether the collar had confirmed `assignment` by the end of the time covered."""
+        end = self.end if self.end and self.end < self.issued_at else None
+        return any(
+            receipt.kind == "confirmed" and (end is None or receipt.received_at <= end)
+            for receipt in assignment.receipts
+        )
+
+    def count_confirmed_collars(self, edit: ProofEdit) -> int:
+        return len({assignment.dev_eui for assignment in edit.assignments if self.is_confirmed(assignment)})
+
+    def was_due(self, edit: ProofEdit) -> bool:
+        """Return whether `edit` was due in the time covered. Format 1 has no due times."""
+        return self.format == "cuesta-proof-1" or self._find_due_time(edit) < math.inf
+
+    def list_edits_by_due_time(self) -> list[ProofEdit]:
+        """Those that were not due in the time covered come last."""
+        return sorted(self.edits, key=self._find_due_time)
+
+    def _find_due_time(self, edit: ProofEdit) -> float:
+        due_times = (
+            entry.due_from.timestamp()
+            for entry in edit.assignments
+            if entry.due_from and entry.due_from <= (self.end or self.issued_at)
+            if not (self.start and entry.due_until and entry.due_until <= self.start)
+        )
+        return min(due_times, default=math.inf)
+
+    def list_ended_periods(self) -> list[ProofPeriod]:
+        """Return the periods that have ended, but only one for each renaming of a herd."""
+        periods = {
+            (period.herd_key if period.end_reason == "renamed" else index, period.ended_at): period
+            for index, period in enumerate(self.periods)
+            if period.ended_at and period.end_reason
+        }
+        return list(periods.values())
+
     def list_uncertain_edits(self) -> list[tuple[ProofEdit, list[ProofAssignment]]]:
         """Return what collars can have enforced although it was withdrawn, or not confirmed by `end`."""
-        end = self.end or self.issued_at
         confirmed_versions = {
             (assignment.dev_eui, assignment.version)
             for edit in self.edits
             for assignment in edit.assignments
-            if any(each.kind == "confirmed" and each.received_at <= end for each in assignment.receipts)
+            if self.is_confirmed(assignment)
         }
 
         def is_uncertain(assignment: ProofAssignment) -> bool:

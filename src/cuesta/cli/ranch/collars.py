@@ -97,6 +97,13 @@ async def update_collar(
         str | None, typer.Option(help="Move it to this herd. A new herd copies its plan.")
     ] = None,
     ear_tag: Annotated[str | None, typer.Option(help="An empty value clears it.")] = None,
+    is_same_animal: Annotated[
+        bool | None,
+        typer.Option(
+            "--same-animal/--other-animal",
+            help="Whose the new ear tag is. By default, only a first ear tag is the same animal's.",
+        ),
+    ] = None,
     key: KeyOption = None,
     confirm_key_change: ConfirmKeyOption = False,
     clock_repaired: Annotated[bool, typer.Option("--clock-repaired", help="Clear wrong_clock.")] = False,
@@ -108,7 +115,8 @@ async def update_collar(
     texts = {"herd_id": herd, "animal_id": ear_tag, "key": key}
     values: dict[str, object] = {name: text or None for name, text in texts.items() if text is not None}
     values |= {"confirm_fence_removal": confirm, "wrong_clock": False if clock_repaired else None}
-    update = CollarUpdate.model_validate(values | {"confirm_key_change": confirm_key_change})
+    values |= {"confirm_key_change": confirm_key_change, "is_same_animal": is_same_animal}
+    update = CollarUpdate.model_validate(values)
     summary = f"Updated collar {dev_eui}."
     await run_change(
         session, lambda ranch: ranch.update_collar(dev_eui, update), Review(dry_run, yes), summary

@@ -14,8 +14,14 @@ from cuesta.cli.common.logins import load_logins
 from cuesta.cli.common.output import JsonOption, print_json
 from cuesta.cli.common.session import Session, api_command, parse_time
 from cuesta.plurals import format_count
-from cuesta.proof.page import render_page
-from cuesta.proof.verification import InvalidProofError, verify_receipts, verify_signature
+from cuesta.proof.page import format_versions, render_page
+from cuesta.proof.verification import (
+    InvalidProofError,
+    UntrustedKeyError,
+    UnverifiableProofError,
+    verify_receipts,
+    verify_signature,
+)
 from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.tags import KEY_BYTES
 from cuesta.schema.collars import Position
@@ -34,8 +40,13 @@ async def export_proof(
     file: Annotated[Path, typer.Argument(help="The JSON file to write.")],
     edit: Annotated[str | None, typer.Option(metavar="ID", help="Prove this edit.")] = None,
     collar: Annotated[str | None, typer.Option(metavar="DEV_EUI", help="Prove this collar's fences.")] = None,
-    animal: Annotated[str | None, typer.Option(metavar="EAR_TAG", help="Prove this animal's fences.")] = None,
+    animal: Annotated[
+        str | None,
+        typer.Option(metavar="EAR_TAG", help="Prove this animal's fences. A DevEUI names one too."),
+    ] = None,
+    animal_key: Annotated[str | None, typer.Option(metavar="KEY", help="The animal, by its key.")] = None,
     herd: Annotated[str | None, typer.Option(help="Prove the fences of this herd's animals.")] = None,
+    herd_key: Annotated[str | None, typer.Option(metavar="KEY", help="The herd, by its key.")] = None,
     date: Annotated[
         datetime | None, typer.Option(formats=["%Y-%m-%d"], help="A day in the ranch's time zone.")
     ] = None,
@@ -51,7 +62,9 @@ async def export_proof(
         edit_id=edit,
         dev_eui=collar,
         animal_id=animal,
+        animal_key=animal_key,
         herd_id=herd,
+        herd_key=herd_key,
         date=date.date() if date else None,
         **times,
     )
@@ -94,6 +107,15 @@ def verify_proof(
     try:
         proof = verify_signature(file.read_bytes(), *trusted_keys)
         tag_count = None if keys is None else verify_receipts(proof.statement, keys)
+    except UntrustedKeyError as error:
+        verifier = "--public-key does not list" if public_key else "this login does not trust"
+        raise CommandError(
+            f"{file} is signed by a key that {verifier}: {error.public_key}. If it is another deployment's "
+            "proof, pass --public-key with that deployment's output of `cuesta proof key --all`",
+            EXIT_FAILURE,
+        ) from None
+    except UnverifiableProofError as error:
+        raise CommandError(f"{file} cannot be verified: {error}", EXIT_FAILURE) from None
     except InvalidProofError as error:
         raise CommandError(f"{file} is not valid: {error}", EXIT_FAILURE) from None
     if html is not None:
@@ -104,15 +126,18 @@ def verify_proof(
         _print_statement(proof.statement, tag_count)
 
 
-def _describe_edit(edit: ProofEdit, issued_at: datetime) -> str:
+def _describe_edit(edit: ProofEdit, statement: Statement) -> str:
     herd = f" of herd {edit.herd_id}" if edit.herd_id else ""
-    result = f"{edit.confirmed_count:,} of {format_count(edit.collar_count, 'collar')} confirmed"
+    confirmed_count = statement.count_confirmed_collars(edit)
+    result = f"{confirmed_count:,} of {format_count(edit.collar_count, 'collar')} confirmed"
     if edit.is_cancelled:
         result += " (cancelled)"
-    elif edit.activate_at and edit.activate_at > issued_at:
+    elif edit.activate_at and edit.activate_at > statement.issued_at:
         result = f"not due until {edit.activate_at:%Y-%m-%d %H:%M %Z}, {result}"
+    elif not statement.was_due(edit):
+        result += " (not due in this time)"
     origin = f"saved by {edit.author} at {edit.created_at:%Y-%m-%d %H:%M %Z}"
-    return f"Version {edit.version}{herd}, {origin}: {result}."
+    return f"Version {format_versions(edit.assignments, edit)}{herd}, {origin}: {result}."
 
 
 def _describe_escape(escape: ProofIncident) -> str:
@@ -122,6 +147,8 @@ def _describe_escape(escape: ProofIncident) -> str:
         text += f" ({Position(longitude=longitude, latitude=latitude)})"
     if escape.is_uncertain:
         text += " according to reports of uncertain order"
+    if escape.is_truncated:
+        return f"{text}, and had not returned when its collar left it at {escape.ended_at:%Y-%m-%d %H:%M %Z}."
     if escape.ended_as is None:
         return f"{text}, and no return was reported."
     outcome = "returned" if escape.ended_as == "contained" else "its fence was removed"
@@ -130,19 +157,23 @@ def _describe_escape(escape: ProofIncident) -> str:
 
 def _print_statement(statement: Statement, tag_count: int | None) -> None:
     print(f"Valid signature: ranch {statement.ranch_id}, issued {statement.issued_at:%Y-%m-%d %H:%M %Z}.")
-    for edit in statement.edits:
-        print(_describe_edit(edit, statement.issued_at))
+    for edit in statement.list_edits_by_due_time():
+        print(_describe_edit(edit, statement))
     for edit, assignments in statement.list_uncertain_edits():
         collar_count = len({each.dev_eui for each in assignments})
-        print(f"Version {edit.version} is uncertain. Collars that can have enforced it: {collar_count}.")
+        versions = format_versions(assignments, edit)
+        print(f"Version {versions} is uncertain. Collars that can have enforced it: {collar_count}.")
     for incident in statement.incidents:
         if incident.kind == "escaped":
             print(_describe_escape(incident))
     for kind, count in Counter(each.kind for each in statement.incidents if each.kind != "escaped").items():
         print(f"{kind.replace('_', ' ').capitalize()} periods: {count}.")
-    for period in statement.periods:
-        if period.ended_at is not None:
-            print(f"Collar {period.dev_eui} was {period.end_reason} at {period.ended_at:%Y-%m-%d %H:%M %Z}.")
+    for span in statement.periods_without_collar:
+        start, end = (f"{time:%Y-%m-%d %H:%M %Z}" for time in (span.started_at, span.ended_at))
+        print(f"Nothing is known from {start} to {end}: no collar was in service.")
+    for period in statement.list_ended_periods():
+        name = f"Herd {period.herd_id}" if period.end_reason == "renamed" else f"Collar {period.dev_eui}"
+        print(f"{name} was {period.end_reason} at {period.ended_at:%Y-%m-%d %H:%M %Z}.")
     print(
         "Receipt tags not checked (no --collar-keys)."
         if tag_count is None

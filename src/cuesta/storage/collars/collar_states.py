@@ -112,6 +112,7 @@ class Collar(Struct, frozen=True, gc=False):
     is_unenforced: bool
     dev_eui: str
     herd_id: str
+    animal_key: str
     animal_id: str | None
     retired_at: float | None
     seen_at: float | None

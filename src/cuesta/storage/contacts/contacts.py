@@ -148,7 +148,7 @@ _UPSERT_CONTACTS = f"""
             ELSE excluded.seen_at > stored.seen_at AND NOT {_IS_DOWNGRADE("excluded")}
                 AND (position(excluded.uplink_fingerprint IN stored.uplink_order) > 0) IS NOT TRUE
         END
-        RETURNING dev_eui, seen_at, previous_seen_at, longitude, latitude,
+        RETURNING dev_eui, seen_at, previous_seen_at, refitted_at, longitude, latitude,
             nullif(settled_version, previous_settled_version) AS new_settled_version,
             straggling_at = seen_at AS is_new_straggler, containment = {Containment.ESCAPED} AS is_escaped,
             {HAS_UNFENCED_CHANGE} OR {AWAITS_UNFENCED_CHECK} AS has_unfenced_change
@@ -169,6 +169,12 @@ _UPSERT_CONTACTS = f"""
             previous_seen_at, (SELECT registered_at FROM collars WHERE dev_eui = w.dev_eui)
         ) AS started_at
         WHERE seen_at - coalesce(previous_seen_at, 0) > {SILENCE_S} AND seen_at - started_at > {SILENCE_S}
+    ), first_reports AS (  -- No report covers the time in which a collar was put on an animal.
+        INSERT INTO incidents (dev_eui, kind, started_at, ended_at)
+        SELECT dev_eui, 'unknown', started_at, seen_at FROM written w, coalesce(
+            previous_seen_at, (SELECT registered_at FROM collars WHERE dev_eui = w.dev_eui)
+        ) AS started_at
+        WHERE (previous_seen_at IS NULL OR previous_seen_at <= refitted_at) AND started_at < seen_at
     )
     SELECT *, (SELECT ranch_id FROM collars WHERE dev_eui = changed.dev_eui) FROM (
         SELECT * FROM (SELECT * FROM written WHERE is_new_straggler OR is_escaped OR has_unfenced_change) AS w
@@ -246,6 +252,19 @@ async def record_rejections(
             rejections,
             [rejection.dev_eui for rejection in rejections],
         )
+
+
+async def record_refitting(connection: Connection, dev_euis: Collection[str], now: float) -> None:
+    """Record that the last contacts of `dev_euis` say nothing about the animals that now wear them."""
+    await connection.execute(
+        """
+        UPDATE contacts SET refitted_at = $2 WHERE dev_eui = ANY (ARRAY(
+            SELECT dev_eui FROM contacts WHERE dev_eui = ANY ($1) ORDER BY dev_eui FOR NO KEY UPDATE
+        ))
+        """,
+        dev_euis,
+        now,
+    )
 
 
 async def forget_animals(connection: Connection, dev_euis: Collection[str], now: float) -> None:

@@ -29,6 +29,7 @@ _OF_COLLARS = "dev_eui IN (SELECT dev_eui FROM collars WHERE ranch_id = $1)"
 _HISTORY_TIMES = [
     ("collars", _OF_RANCH, ["registered_at", "retired_at"]),
     ("periods", _OF_RANCH, ["started_at", "ended_at"]),
+    ("contacts", _OF_COLLARS, ["refitted_at"]),
     ("versions", _OF_RANCH, ["assigned_at", "withdrawn_at"]),
 ]
 _CONTACT_TIMES = [

@@ -12,7 +12,7 @@ from cuesta.storage.connection.database import Connection
 from cuesta.storage.escapes.escapes import record_lost_returns
 from cuesta.storage.escapes.recording_gaps import SELECT_GAPS
 
-IncidentKind = Literal["escaped", "unfenced", "silent", "unrecorded", "unknown_fence"]
+IncidentKind = Literal["escaped", "unfenced", "silent", "unknown", "unrecorded", "unknown_fence"]
 
 _IS_UNFENCED = f"{REPORTED_CONTAINMENT} IN ({Containment.NO_FENCE}, {Containment.NOT_ENTERED})"
 # This is true for a row of `contacts` whose unfenced period has started or ended.
@@ -139,12 +139,12 @@ async def fetch_incidents(
     now: float,
     limit: int,
 ) -> list[Incident]:
-    """Return up to `limit` incidents that overlap `start` to `end`, a silence that still lasts included."""
+    """Return up to `limit` incidents that overlap `start` to `end`, except those of `fetch_fitting_gaps`."""
     rows = await connection.fetch(
         f"""
         WITH gaps AS MATERIALIZED (SELECT started_at, ended_at FROM ({SELECT_GAPS}) AS g WHERE ranch_id = $6)
         SELECT * FROM (
-            SELECT {", ".join(Incident._fields)} FROM incidents WHERE ended_at >= $2
+            SELECT {", ".join(Incident._fields)} FROM incidents WHERE ended_at >= $2 AND kind <> 'unknown'
             UNION ALL
             SELECT dev_eui, 'silent', coalesce(seen_at, registered_at), 'Infinity', {_NO_DETAILS}
             FROM collars LEFT JOIN contacts USING (dev_eui) WHERE coalesce(seen_at, registered_at) < $4
@@ -164,5 +164,26 @@ async def fetch_incidents(
         now - SILENCE_S,
         limit,
         ranch_id,
+    )
+    return [Incident(*row) for row in rows]
+
+
+async def fetch_fitting_gaps(
+    connection: Connection, dev_euis: Collection[str], start: float, end: float
+) -> list[Incident]:
+    """Return each time between two reports of a collar in which it was put on an animal or taken off."""
+    rows = await connection.fetch(
+        f"""
+        SELECT dev_eui, 'unknown', started_at, ended_at, {_NO_DETAILS} FROM (
+            SELECT dev_eui, started_at, ended_at FROM incidents WHERE kind = 'unknown' AND ended_at >= $2
+            UNION ALL
+            SELECT dev_eui, coalesce(seen_at, registered_at), 'Infinity'
+            FROM collars LEFT JOIN contacts USING (dev_eui)
+            WHERE seen_at IS NULL OR seen_at <= greatest(refitted_at, retired_at)
+        ) AS gaps WHERE dev_eui = ANY ($1) AND started_at <= $3 ORDER BY started_at, dev_eui
+        """,
+        dev_euis,
+        start,
+        end,
     )
     return [Incident(*row) for row in rows]

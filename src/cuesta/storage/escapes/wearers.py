@@ -15,8 +15,7 @@ from cuesta.storage.ranches.event_log import NewEvent
 
 # This is true if the collar has another animal in the period `p` than in the period `former` before it.
 IS_REUSE = """(
-    former.end_reason IN ('retired', 'replaced', 'transferred')
-    OR (former.animal_id NOTNULL AND former.animal_id IS DISTINCT FROM p.animal_id)
+    former.end_reason IN ('retired', 'replaced', 'transferred') OR former.animal_key <> p.animal_key
 )"""
 # Another ear tag in the same herd can also be a correction, after which the animal is the same.
 MAY_BE_CORRECTION = "(former.end_reason = 'retagged' AND former.herd_key = p.herd_key)"

@@ -1,6 +1,6 @@
 """Writes the rows of collars. Saving the plans then puts each active collar into its herd and cohort."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from operator import attrgetter
 
 from asyncpg import Record
@@ -38,7 +38,7 @@ async def lock_rows(ranch: LockedRanch, dev_euis: Sequence[str]) -> dict[str, Re
     # The lookup is not batched: without statistics on a new ranch, each batch would scan all of its collars.
     rows = await ranch.connection.fetch(
         """
-        SELECT dev_eui, herd_id, animal_id, cohort_id, desired_version, replaced_by FROM collars
+        SELECT dev_eui, herd_id, animal_key, animal_id, cohort_id, desired_version, replaced_by FROM collars
         WHERE ranch_id = $1 AND dev_eui = ANY ($2) ORDER BY dev_eui FOR NO KEY UPDATE
         """,
         ranch.ranch_id,
@@ -47,19 +47,25 @@ async def lock_rows(ranch: LockedRanch, dev_euis: Sequence[str]) -> dict[str, Re
     return {row["dev_eui"]: row for row in rows}
 
 
-async def upsert_rows(ranch: LockedRanch, registrations: Sequence[Registration]) -> None:
+async def upsert_rows(
+    ranch: LockedRanch, registrations: Sequence[Registration], animal_keys: Mapping[str, str]
+) -> None:
+    """A collar whose DevEUI is not in `animal_keys` is on a new animal."""
     ordered = sorted(registrations, key=attrgetter("dev_eui"))
     for start in range(0, len(ordered), BATCH_SIZE):
         batch = ordered[start : start + BATCH_SIZE]
         columns = [[getattr(each, name) for each in batch] for name in Registration.__struct_fields__]
         rows = await ranch.connection.fetch(
             """
-            INSERT INTO collars AS c (ranch_id, registered_at, revision, dev_eui, herd_id, key, animal_id)
-            SELECT $1, $2, $3, dev_eui, herd_id, key, nullif(animal_id, '')
-            FROM unnest($5::text[], $6::text[], $7::bytea[], $8::text[])
-                AS new (dev_eui, herd_id, key, animal_id)
+            INSERT INTO collars AS c (
+                ranch_id, registered_at, revision, dev_eui, herd_id, key, animal_id, animal_key
+            )
+            SELECT $1, $2, $3, dev_eui, herd_id, key, nullif(animal_id, ''),
+                coalesce(animal_key, gen_random_uuid()::text)
+            FROM unnest($5::text[], $6::text[], $7::bytea[], $8::text[], $9::text[])
+                AS new (dev_eui, herd_id, key, animal_id, animal_key)
             ON CONFLICT (dev_eui) DO UPDATE SET revision = $3, retired_at = NULL, replaced_by = NULL,
-                key = coalesce(excluded.key, c.key),
+                key = coalesce(excluded.key, c.key), animal_key = excluded.animal_key,
                 former_keys = CASE
                     WHEN excluded.key <> coalesce(c.key, '')
                         AND greatest(c.confirmed_version, c.stored_version) > 0
@@ -74,6 +80,7 @@ async def upsert_rows(ranch: LockedRanch, registrations: Sequence[Registration])
             ranch.revision,
             [each.dev_eui for each in batch if each.animal_id == ""],
             *columns,
+            [animal_keys.get(dev_eui) for dev_eui in columns[0]],
         )
         if len(rows) < len(batch):
             dev_eui = min(set(columns[0]) - {row["dev_eui"] for row in rows})

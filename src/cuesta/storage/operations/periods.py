@@ -3,31 +3,39 @@
 from collections.abc import Collection
 
 from cuesta.domain.ear_tags import normalize_ear_tag
-from cuesta.storage.contacts.contacts import forget_animals
+from cuesta.storage.contacts.contacts import forget_animals, record_refitting
 from cuesta.storage.escapes.wearers import IS_REUSE, MAY_BE_CORRECTION
 from cuesta.storage.ranches.transactions import LockedRanch
 
+_HAS_SAME_ANIMAL = (
+    "((c.animal_key, c.animal_id) IS NOT DISTINCT FROM (periods.animal_key, periods.animal_id))"
+)
 # OFFSET 0 keeps each lookup an index scan: the statistics know nothing of a ranch that is being imported.
-_END_PERIODS = """
+_END_PERIODS = f"""
     UPDATE periods SET ended_at = $3, last_version = (SELECT last_version FROM ranches WHERE ranch_id = $1),
         end_reason = (
             SELECT CASE
                 WHEN c.ranch_id <> $1 THEN 'transferred'
                 WHEN replaced_by IS NOT NULL THEN 'replaced'
                 WHEN retired_at IS NOT NULL THEN 'retired'
-                WHEN c.animal_id IS DISTINCT FROM periods.animal_id THEN 'retagged'
-                WHEN c.herd_id <> periods.herd_id THEN 'regrouped'
+                WHEN NOT {_HAS_SAME_ANIMAL} THEN 'retagged'
+                WHEN (SELECT herd_key FROM cohorts WHERE cohort_id = c.cohort_id) <> periods.herd_key
+                    THEN 'regrouped'
+                WHEN c.herd_id <> periods.herd_id THEN 'renamed'
             END FROM collars c WHERE c.dev_eui = periods.dev_eui
         )
     WHERE dev_eui = ANY ($2) AND ended_at = 'Infinity' AND NOT EXISTS (
         SELECT FROM collars c WHERE c.dev_eui = periods.dev_eui AND c.cohort_id = periods.cohort_id
-            AND c.herd_id = periods.herd_id AND c.animal_id IS NOT DISTINCT FROM periods.animal_id OFFSET 0
+            AND c.herd_id = periods.herd_id AND {_HAS_SAME_ANIMAL} OFFSET 0
     )
 """
 
 _START_PERIODS = f"""
-    INSERT INTO periods AS p
-    SELECT dev_eui, coalesce(latest.index, 0) + 1, $1, animal_id, herd_key, herd_id, cohort_id,
+    INSERT INTO periods AS p (
+        dev_eui, index, ranch_id, animal_key, animal_id, herd_key, herd_id, cohort_id, first_version,
+        started_at
+    )
+    SELECT dev_eui, coalesce(latest.index, 0) + 1, $1, animal_key, animal_id, herd_key, herd_id, cohort_id,
         first_version, $3
     FROM collars c
     CROSS JOIN LATERAL (
@@ -58,6 +66,7 @@ async def update_periods(ranch: LockedRanch, dev_euis: Collection[str]) -> None:
     await ranch.connection.execute(_END_PERIODS, ranch.ranch_id, dev_euis, ranch.plan_time)
     rows = await ranch.connection.fetch(_START_PERIODS, ranch.ranch_id, dev_euis, ranch.plan_time)
     if reused_dev_euis := [row["dev_eui"] for row in rows if row["is_reused"]]:
+        await record_refitting(ranch.connection, reused_dev_euis, ranch.plan_time)
         escaped_dev_euis = {row[0] for row in await ranch.connection.fetch(_KEEP_ESCAPES, reused_dev_euis)}
         await forget_animals(ranch.connection, set(reused_dev_euis) - escaped_dev_euis, ranch.plan_time)
 

@@ -1,19 +1,36 @@
 """Attributes a collar's incidents to the animals that wore it."""
 
+import math
 from collections import defaultdict
 from collections.abc import Mapping
+from typing import NamedTuple
 
 from cuesta.domain.history import Period, Span
 from cuesta.domain.status import SILENCE_S
 from cuesta.storage.connection.batches import iterate_batches
-from cuesta.storage.escapes.incidents import Incident, fetch_incidents
+from cuesta.storage.escapes.incidents import Incident, fetch_fitting_gaps, fetch_incidents
 from cuesta.storage.proofs.intervals import MAX_ENTRY_COUNT, check_entry_count
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
 
-async def fetch_period_incidents(
-    ranch: RanchSnapshot, spans: Mapping[Period, Span]
-) -> list[tuple[Period, Incident]]:
+class AnimalIncident(NamedTuple):
+    """The part of a collar's incident in which it was on the animal of `period`."""
+
+    period: Period
+    incident: Incident
+
+    @property
+    def is_truncated(self) -> bool:
+        """Return whether the collar left the animal before a report ended the incident."""
+        is_at_end = self.incident.ended_at == self.period.wearing.end < math.inf
+        return is_at_end and self.incident.end_containment is None
+
+    @property
+    def key(self) -> tuple[str, float, float]:
+        return self.incident.dev_eui, self.incident.started_at, self.incident.ended_at
+
+
+async def fetch_period_incidents(ranch: RanchSnapshot, spans: Mapping[Period, Span]) -> list[AnimalIncident]:
     """Return the incidents that overlap a period and its span, once for each animal that wore the collar."""
     if not spans:
         return []
@@ -26,32 +43,37 @@ async def fetch_period_incidents(
     incidents = await fetch_incidents(
         ranch.connection, ranch.ranch_id, list(periods), start, end, ranch.now, MAX_ENTRY_COUNT + 1
     )
+    incidents += await fetch_fitting_gaps(ranch.connection, list(periods), start, end)
     check_entry_count(len(incidents))
-    result: list[tuple[Period, Incident]] = []
+    result: list[AnimalIncident] = []
     async for batch in iterate_batches(incidents):
         for incident in batch:
-            parts: dict[float, tuple[Period, Incident]] = {}
+            parts: dict[Span, AnimalIncident] = {}
             for period, first, last in periods[incident.dev_eui]:
-                part = _clip_to_animal(incident, period)
+                part = _clip_to_wearing(incident, period.wearing)
                 if part and max(part.started_at, first) <= min(part.ended_at, last):
-                    parts.setdefault(period.animal_span.end, (period, part))
-            result += _select_silences(list(parts.values())) if incident.kind == "silent" else parts.values()
-    return result
+                    parts.setdefault(period.wearing, AnimalIncident(period, part))
+            is_silence = incident.kind == "silent"
+            result += _select_silences(list(parts.values()), ranch.now) if is_silence else parts.values()
+    silence_keys = {part.key for part in result if part.incident.kind == "silent"}
+    result = [part for part in result if part.incident.kind != "unknown" or part.key not in silence_keys]
+    return sorted(result, key=lambda part: part.incident.started_at)
 
 
-def _clip_to_animal(incident: Incident, period: Period) -> Incident | None:
-    """Return the part that concerns the animal of `period`, without the positions from outside that part."""
+def _clip_to_wearing(incident: Incident, wearing: Span) -> Incident | None:
+    """Return the part of `incident` within `wearing`, without the positions from outside that part."""
+    if incident.kind == "unknown" and wearing.start < incident.started_at and incident.ended_at < wearing.end:
+        return None  # Both of its reports preceded the change of animal, but were written after it.
     part = incident
-    start, end = period.animal_span
-    if part.started_at < start:
-        part = part._replace(started_at=start, position=None)
-    if part.ended_at > end:
-        part = part._replace(ended_at=end, end_position=None, end_containment=None)
+    if part.started_at < wearing.start:
+        part = part._replace(started_at=wearing.start, position=None)
+    if part.ended_at > wearing.end:
+        part = part._replace(ended_at=wearing.end, end_position=None, end_containment=None)
     return part if part is incident or part.started_at < part.ended_at else None
 
 
-def _select_silences(parts: list[tuple[Period, Incident]]) -> list[tuple[Period, Incident]]:
+def _select_silences(parts: list[AnimalIncident], now: float) -> list[AnimalIncident]:
     """Return the parts of one silence that exceed `SILENCE_S` alone, or else all if they do together."""
-    durations_s = [part.ended_at - part.started_at for _, part in parts]
-    long_parts = [each for each, duration_s in zip(parts, durations_s, strict=True) if duration_s > SILENCE_S]
-    return long_parts or (parts if sum(durations_s) > SILENCE_S else [])
+    durations = {part.key: min(part.incident.ended_at, now) - part.incident.started_at for part in parts}
+    long_parts = [part for part in parts if durations[part.key] > SILENCE_S]
+    return long_parts or (parts if sum(durations.values()) > SILENCE_S else [])

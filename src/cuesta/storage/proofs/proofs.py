@@ -8,10 +8,9 @@ from functools import cache
 from typing import NamedTuple
 
 from cuesta.domain.handovers import Handover
-from cuesta.domain.history import Interval, Period, Span
+from cuesta.domain.history import Interval, Period, Span, list_uncovered_spans
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.connection.threads import compute_in_transaction
-from cuesta.storage.escapes.incidents import Incident
 from cuesta.storage.plans.edit_records import Edit, fetch_edit, fetch_edits
 from cuesta.storage.plans.versions import fetch_version_fences
 from cuesta.storage.progress.edit_progress import fetch_assignment_groups
@@ -22,7 +21,7 @@ from cuesta.storage.proofs.intervals import (
     fetch_histories,
     load_intervals,
 )
-from cuesta.storage.proofs.proof_incidents import fetch_period_incidents
+from cuesta.storage.proofs.proof_incidents import AnimalIncident, fetch_period_incidents
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
 _SELECT_RECEIPTS = """
@@ -86,7 +85,8 @@ class Evidence:
     periods: list[Period]
     edits: list[Edit]
     assignments: list[AssignmentEvidence]
-    incidents: list[tuple[Period, Incident]]
+    incidents: list[AnimalIncident]
+    spans_without_collar: Sequence[Span] = ()
 
 
 async def fetch_period_evidence(
@@ -132,6 +132,7 @@ async def fetch_period_evidence(
         sorted(edits.values(), key=lambda edit: (edit.version, edit.is_copy)),
         await _add_receipts(ranch, entries),
         await fetch_period_incidents(ranch, dict.fromkeys(periods, Span(start, end))),
+        list_uncovered_spans(periods, start, end),
     )
 
 

@@ -15,6 +15,7 @@ from cuesta.domain.regrouping import Regrouping
 from cuesta.domain.state import PlanState
 from cuesta.domain.suspensions import resume_plans
 from cuesta.domain.timelines import FORMER_MOVE_KEY, Move, digest_fence
+from cuesta.storage.collars.animal_keys import identify_animals
 from cuesta.storage.collars.ear_tags import check_ear_tags, resolve_collar
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.errors import ConflictError, InvalidInputError
@@ -44,8 +45,9 @@ async def register_collars(
     registrations: Sequence[Registration],
     options: Regrouping,
     key_consent: KeyConsent = NO_CONSENT,
+    is_same_animal: bool | None = None,
 ) -> Outcome:
-    """Create, update or reactivate collars."""
+    """Create, update or reactivate collars. `identify_animals` defines `is_same_animal`."""
     by_dev_eui: dict[str, Registration] = {}
     async for batch in iterate_batches(registrations):
         for each in batch:
@@ -65,7 +67,8 @@ async def register_collars(
     returning_tags = {dev_eui: row["animal_id"] for dev_eui, row in rows.items() if row["cohort_id"] is None}
     await check_ear_tags(ranch, returning_tags | new_tags)
     await admit_keys(ranch, submission.author, registrations, key_consent)
-    await upsert_rows(ranch, list(by_dev_eui.values()))
+    animal_keys = await identify_animals(ranch, returning_tags | new_tags, rows, is_same_animal)
+    await upsert_rows(ranch, list(by_dev_eui.values()), animal_keys)
     details = ChangeSummary(dev_eui=min(herd_ids, default=""), created_count=len(herd_ids) - len(rows))
     outcome = await save_regrouping(ranch, submission, "registration", before, after, options, details)
     await update_periods(ranch, new_tags.keys() & rows.keys())
@@ -82,6 +85,7 @@ async def update_collar(
     key: bytes | None = None,
     key_consent: KeyConsent = NO_CONSENT,
     animal_id: str | EllipsisType | None = ...,
+    is_same_animal: bool | None = None,
     has_wrong_clock: bool | None = None,
 ) -> Outcome:
     """Change the given values of an active collar. `animal_id=None` clears the ear tag."""
@@ -95,9 +99,8 @@ async def update_collar(
         has_wrong_clock,
     )
     tag = None if animal_id is ... else animal_id or ""
-    return await register_collars(
-        ranch, submission, [Registration(dev_eui, herd_id or own_herd_id, key, tag)], options, key_consent
-    )
+    registrations = [Registration(dev_eui, herd_id or own_herd_id, key, tag)]
+    return await register_collars(ranch, submission, registrations, options, key_consent, is_same_animal)
 
 
 async def retire_collar(ranch: LockedRanch, submission: Submission, name: str) -> Outcome:
@@ -118,7 +121,7 @@ async def replace_collar(
     key: bytes | None = None,
     key_consent: KeyConsent = NO_CONSENT,
 ) -> Outcome:
-    """Retire a collar. `new_dev_eui` takes over its herd, ear tag and individual moves."""
+    """Retire a collar. `new_dev_eui` takes over its animal, herd and individual moves."""
     dev_eui = await resolve_collar(ranch, name, include_retired=True)
     if new_dev_eui == dev_eui:
         raise InvalidInputError(f"collar {dev_eui} cannot replace itself", "same_collar")
@@ -126,7 +129,7 @@ async def replace_collar(
     old = rows[dev_eui]
     new = rows.get(new_dev_eui)
     before = after = await load_collar_plans(ranch, list(rows))
-    is_on_same_animal = new and new["cohort_id"] and new["animal_id"] == old["animal_id"]
+    is_on_same_animal = new and new["cohort_id"] and new["animal_key"] == old["animal_key"]
     if not (old["replaced_by"] == new_dev_eui and is_on_same_animal):  # Otherwise this request is a retry.
         await resolve_collar(ranch, dev_eui)
         has_fence = any(
@@ -142,7 +145,7 @@ async def replace_collar(
         after = regrouping.replace_collar(after, dev_eui, new_dev_eui)
         registrations = [Registration(new_dev_eui, old["herd_id"], key, old["animal_id"] or "")]
         await admit_keys(ranch, submission.author, registrations, key_consent)
-        await upsert_rows(ranch, registrations)
+        await upsert_rows(ranch, registrations, {new_dev_eui: old["animal_key"]})
         await retire_row(ranch, dev_eui, replaced_by=new_dev_eui)
         await replace_collar_in_patches(ranch, dev_eui, new_dev_eui)
         after = await keep_release(ranch, before, after, dev_eui)

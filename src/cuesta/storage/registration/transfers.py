@@ -2,6 +2,7 @@
 
 from cuesta.domain import regrouping
 from cuesta.domain.regrouping import Regrouping
+from cuesta.storage.collars.animal_keys import identify_animals
 from cuesta.storage.collars.ear_tags import check_ear_tags, resolve_collar
 from cuesta.storage.contacts.contacts import erase_position
 from cuesta.storage.errors import ConflictError
@@ -95,5 +96,6 @@ async def _move_row(ranch: LockedRanch, new_ranch: LockedRanch, dev_eui: str, he
         row["desired_version"],
     )
     await retire_row(ranch, dev_eui)
-    await upsert_rows(new_ranch, [Registration(dev_eui, herd_id, animal_id=animal_id)])
+    animal_keys = await identify_animals(new_ranch, {dev_eui: animal_id}, {})
+    await upsert_rows(new_ranch, [Registration(dev_eui, herd_id, animal_id=animal_id)], animal_keys)
     return int(row["desired_version"])

@@ -122,6 +122,30 @@ export function promptForReplacement(context, collar) {
   );
 }
 
+export function promptForEarTag(context, collar) {
+  const name = getAnimalName(collar);
+
+  function createOperation(formData) {
+    const tag = formData.get("tag").trim();
+    const body = { animal_id: tag, is_same_animal: true };
+    return {
+      submitLabel: translate("Save"),
+      buildRequest: () => ({ method: "PATCH", path: ["collars", collar.dev_eui], body }),
+      createDetails: () =>
+        createParagraph(
+          translate("{name} gets the ear tag {tag}, and keeps its collar and its history.", { name, tag }),
+        ),
+    };
+  }
+
+  promptAndReview(
+    context,
+    translate("Correct the ear tag of {name}", { name }),
+    createOperation,
+    createInputField(translate("New ear tag"), { name: "tag", autocomplete: "off", maxLength: 200 }),
+  );
+}
+
 export function confirmRetirement(context, collar) {
   const parameters = { name: getAnimalName(collar), herd: collar.herd_id };
   reviewInDialog(context, {

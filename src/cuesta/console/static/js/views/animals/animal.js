@@ -25,7 +25,13 @@ import {
   getDeliveryState,
   getFenceName,
 } from "../../status.js";
-import { confirmRetirement, promptForHerd, promptForReplacement, reviewRejoin } from "./animal-actions.js";
+import {
+  confirmRetirement,
+  promptForEarTag,
+  promptForHerd,
+  promptForReplacement,
+  reviewRejoin,
+} from "./animal-actions.js";
 import { createDeliveryTrace } from "./delivery-trace.js";
 
 const DELIVERY_TONES = { confirmed: "good", waiting: "waiting", unassigned: "neutral" };
@@ -83,6 +89,7 @@ function createActions(context, collar) {
       ? createButton(translate("Return to herd"), () => reviewRejoin(context, collar), "primary")
       : createLinkButton(translate("Pen this animal"), context.buildLink("pen", collar.dev_eui)),
     createButton(translate("Change herd"), () => promptForHerd(context, [collar])),
+    createButton(translate("Correct ear tag"), () => promptForEarTag(context, collar)),
     createButton(translate("Replace collar"), () => promptForReplacement(context, collar)),
     createButton(translate("Retire collar"), () => confirmRetirement(context, collar)),
   ];

@@ -19,12 +19,14 @@ import { getAnimalName, getFenceName } from "../../status.js";
 import { createProofCard } from "../proof-card.js";
 
 const POLL_INTERVAL_MS = 5_000;
+const MINUTE_MS = 60_000;
 const INITIAL_DAY_COUNT = 30;
 const MAX_DAY_COUNT = 1_920;
 const INCIDENT_TITLES = {
   escaped: translate("Outside its fence"),
   unfenced: translate("No fence was enforced"),
   silent: translate("No reports arrived"),
+  unknown: translate("Unknown: no report covers this time"),
   unrecorded: translate("Records are incomplete after an outage or a restore"),
   unknown_fence: translate("Possibly a fence whose record was lost"),
 };
@@ -32,7 +34,7 @@ const INCIDENT_TITLES = {
 /** `name` is an ear tag or a DevEUI. */
 export function createAnimalHistoryView(context, name) {
   const { api, store, buildLink } = context;
-  const subject = { dev_eui: name };
+  const subject = { animal_id: name };
   const content = createStack();
   let dayCount = INITIAL_DAY_COUNT;
   const poller = context.startPoller(loadProof, POLL_INTERVAL_MS);
@@ -70,49 +72,83 @@ export function createAnimalHistoryView(context, name) {
   return { element: createStack(header, createProofCard(context, name, subject), content), update };
 }
 
-function listEntries({ edits, incidents, periods }, ranch) {
-  const formatPeriod = (start, end) =>
-    `${formatDateTime(start, ranch)} – ${end ? formatDateTime(end, ranch) : translate("Now")}`;
-  const fenceEntries = edits.flatMap((edit) =>
-    edit.assignments
-      .filter((assignment) => assignment.due_from || assignment.possible_from)
-      .map(({ due_from, due_until, possible_from, possible_until, receipts }) => {
-        const [time, end] = due_from ? [due_from, due_until] : [possible_from, possible_until];
-        const receipt = receipts.find(({ kind }) => kind === "confirmed");
-        const confirmation = receipt
-          ? translate("Confirmed {time}", { time: formatDateTime(receipt.received_at, ranch) })
-          : translate("Not confirmed");
-        return {
-          time,
-          leading: createToneIcon(receipt ? "good" : "waiting"),
-          title: getFenceName({ ...edit, has_fence: edit.rings.length > 0 }),
-          details: [
-            formatPeriod(time, end),
-            joinDetails(
-              !due_from && translate("Not due, but possibly enforced"),
-              confirmation,
-              getAuthorName(edit.author),
-            ),
-          ],
-        };
-      }),
+function listEntries(statement, ranch) {
+  const formatTime = (time) => formatDateTime(time, ranch);
+  const formatPeriod = (start, end) => `${formatTime(start)} – ${end ? formatTime(end) : translate("Now")}`;
+  const fenceEntries = statement.edits.flatMap((edit) =>
+    mergeAssignments(edit.assignments).map(({ due_from, due_until, possible_from, possible_until, receipts }) => {
+      // A collar keeps a fence until it has the next one, however long that has been due.
+      const [time, end] = possible_from ? [due_from ?? possible_from, possible_until] : [due_from, due_until];
+      const isOutlasting = due_until && (!end || Date.parse(end) - Date.parse(due_until) >= MINUTE_MS);
+      const receipt = receipts.find(({ kind }) => kind === "confirmed");
+      return {
+        time,
+        leading: createToneIcon(receipt ? "good" : "waiting"),
+        title: getFenceName({ ...edit, has_fence: edit.rings.length > 0 }),
+        details: [
+          formatPeriod(time, end),
+          isOutlasting && translate("Due until {time}, and possibly enforced since", { time: formatTime(due_until) }),
+          joinDetails(
+            !due_from && translate("Not due, but possibly enforced"),
+            receipt
+              ? translate("Confirmed {time}", { time: formatTime(receipt.received_at) })
+              : translate("Not confirmed"),
+            getAuthorName(edit.author),
+          ),
+        ],
+      };
+    }),
   );
-  const periodEntries = periods.map((period) => ({
+  const periodEntries = statement.periods.map((period) => ({
     time: period.started_at,
     leading: createToneIcon("neutral"),
     title: translate("In {herd_id}, with collar {dev_eui}", period),
-    details: [formatPeriod(period.started_at, period.ended_at)],
-  }));
-  const incidentEntries = incidents.map((incident) => ({
-    time: incident.started_at,
-    leading: createToneIcon(incident.kind === "escaped" ? "bad" : "waiting"),
-    title: INCIDENT_TITLES[incident.kind],
     details: [
-      formatPeriod(incident.started_at, incident.ended_at),
-      joinDetails(incident.is_uncertain && translate("Times are uncertain"), describePositions(incident)),
+      formatPeriod(period.started_at, period.ended_at),
+      period.end_reason === "renamed" && translate("The herd was then renamed."),
     ],
   }));
-  return [...incidentEntries, ...fenceEntries, ...periodEntries];
+  const gapEntries = statement.periods_without_collar
+    .filter((span) => statement.periods.some((period) => period.ended_at === span.started_at))
+    .map((span) => ({
+      time: span.started_at,
+      leading: createToneIcon("waiting"),
+      title: translate("Unknown: it had no collar"),
+      details: [formatPeriod(span.started_at, span.ended_at === statement.end ? null : span.ended_at)],
+    }));
+  const incidentEntries = statement.incidents.map((incident) => {
+    const isUnresolved = incident.is_truncated && ["escaped", "unfenced"].includes(incident.kind);
+    return {
+      time: incident.started_at,
+      leading: createToneIcon(incident.kind === "escaped" ? "bad" : "waiting"),
+      title: INCIDENT_TITLES[incident.kind],
+      details: [
+        isUnresolved
+          ? translate("From {start}. Its end is unknown: the collar was taken off {end}.", {
+              start: formatTime(incident.started_at),
+              end: formatTime(incident.ended_at),
+            })
+          : formatPeriod(incident.started_at, incident.ended_at),
+        joinDetails(incident.is_uncertain && translate("Times are uncertain"), describePositions(incident)),
+      ],
+    };
+  });
+  return [...incidentEntries, ...gapEntries, ...fenceEntries, ...periodEntries];
+}
+
+/** A proof divides an assignment at each change of herd, name or ear tag, although the fence continues. */
+function mergeAssignments(assignments) {
+  const merged = [];
+  for (const assignment of assignments.filter(({ due_from, possible_from }) => due_from || possible_from)) {
+    const { dev_eui, version, due_from, due_until, possible_from, possible_until, receipts } = assignment;
+    const earlier = merged.find(
+      (entry) =>
+        entry.dev_eui === dev_eui && entry.version === version && entry.possible_until === possible_from,
+    );
+    if (earlier && possible_from) Object.assign(earlier, { possible_until, receipts }, due_from && { due_until });
+    else merged.push({ ...assignment });
+  }
+  return merged;
 }
 
 function describePositions({ position, end_position: endPosition, ended_as: endedAs }) {
