@@ -73,11 +73,11 @@ def test_a_corrected_ear_tag_keeps_the_history(ranch, page):
     expect(page.locator(".row", has_text="Outside its fence")).to_contain_text("Now")
 
 
-def test_a_printed_proof_opens_with_the_due_fence_after_a_change_of_herd_in_a_handover(ranch, desktop):
+def test_a_printed_proof_opens_with_the_held_fences_after_a_change_of_herd_in_a_handover(ranch, desktop):
+    ranch.move_herd("bulls", "River")
     ranch.move_herd("cows", "Home")
     ranch.deliver_fences()
     ranch.move_herd("cows", "Hill")
-    ranch.move_herd("bulls", "River")
     ranch.deliver_fences()
     ranch.call_api("POST", "/herds/bulls/collars", dev_euis=["Bella"])
     headers = {"Authorization": f"Bearer {ranch.admin_token}"}
@@ -85,7 +85,7 @@ def test_a_printed_proof_opens_with_the_due_fence_after_a_change_of_herd_in_a_ha
     desktop.set_content(desktop.request.get(url, headers=headers).text())
     check_screen(desktop, "proof-of-a-regrouping")
 
-    expected_names = ["1: River (no collar confirmed it)", "2: Home (not due in", "3: Hill (not due in"]
+    expected_names = ["1: Home (not due in", "2: Hill (not due in", "3: River (no collar confirmed it)"]
     expect(desktop.locator("figcaption .key-fence")).to_contain_text(expected_names)
     strokes = desktop.locator("figure path.fence").evaluate_all(
         "paths => paths.map((path) => getComputedStyle(path).stroke)"

@@ -63,7 +63,7 @@ class MapView(NamedTuple):
 class MapDrawer:
     def __init__(self, statement: Statement) -> None:
         """One of the statement's edits must have rings."""
-        edits = [edit for edit in statement.list_edits_by_due_time() if edit.rings]
+        edits = [edit for edit in statement.list_ordered_edits() if edit.rings]
         self._origin = origin = edits[0].rings[0][0]
         self._longitude_scale = math.cos(math.radians(convert_to_degrees(origin)[1]))
         # Hazards get their labels first.

@@ -190,9 +190,11 @@ class Statement(ResponseModel):
         """Return whether `edit` was due in the time covered. Format 1 has no due times."""
         return self.format == "cuesta-proof-1" or self._find_due_time(edit) < math.inf
 
-    def list_edits_by_due_time(self) -> list[ProofEdit]:
-        """Those that were not due in the time covered come last."""
-        return sorted(self.edits, key=self._find_due_time)
+    def list_ordered_edits(self) -> list[ProofEdit]:
+        """Return confirmed edits first, and within both groups the due ones first, in order of time."""
+        return sorted(
+            self.edits, key=lambda edit: (not self.count_confirmed_collars(edit), self._find_due_time(edit))
+        )
 
     def _find_due_time(self, edit: ProofEdit) -> float:
         due_times = (

@@ -157,7 +157,7 @@ def _describe_escape(escape: ProofIncident) -> str:
 
 def _print_statement(statement: Statement, tag_count: int | None) -> None:
     print(f"Valid signature: ranch {statement.ranch_id}, issued {statement.issued_at:%Y-%m-%d %H:%M %Z}.")
-    for edit in statement.list_edits_by_due_time():
+    for edit in statement.list_ordered_edits():
         print(_describe_edit(edit, statement))
     for edit, assignments in statement.list_uncertain_edits():
         collar_count = len({each.dev_eui for each in assignments})
