@@ -50,6 +50,7 @@ def test_a_history_does_not_end_an_escape_or_a_fence_without_a_report(ranch, pag
     follow_link(page, "Animals", "Bella", "History and proof")
     expect(page.locator(".row", has_text="Outside its fence")).to_contain_text("Its end is unknown")
     expect(page.locator(".row", has_text="no report covers this time").first).to_contain_text("Now")
+    expect(page.locator(".row", has_text="Home")).not_to_contain_text("Now")
     check_screen(page, "replaced-collar-history")
     follow_link(page, "Animals", "Canción", "History and proof")
     expect(page.locator(".row", has_text="Home")).to_contain_text(re.compile("Now.*Due until"))

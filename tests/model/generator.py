@@ -216,6 +216,9 @@ class RegroupingStepGenerator(StepGenerator):
             self._draw_suspended_operation: 10 * is_released,
             self._draw_retagging: 3 * factor,
             self._draw_retirement: 2 * factor,
+            self._draw_replacement_of_an_escaped_collar: 3,
+            self._draw_replacement_without_an_ear_tag: 3,
+            self._draw_reuse_of_a_herd_id: 3,
             self._draw_transfer: 2 * factor,
             lambda: steps.Operate(self._create_generator().draw_regrouping()): 4
             * factor
@@ -236,6 +239,56 @@ class RegroupingStepGenerator(StepGenerator):
                 steps.WalkAnimals(COLLAR_NAMES, shapes[0]),
             ]
         return self.draw_step()
+
+    def _queue_steps(self, *sequence):
+        self._queued_steps += sequence
+        return self.draw_step()
+
+    def _list_spare_names(self):
+        models = [ranch.model for ranch in self._world.ranches]
+        used_names = {*models[0].collars, *models[1].collars, *models[1].retired_dev_euis}
+        return [name for name in COLLAR_NAMES if name not in used_names]
+
+    def _build_replacement(self, name, new_name):
+        """Return the steps that replace a collar, and compare its proofs before and after a report."""
+        collar = self._world.ranches[0].model.collars.get(name)
+        subject = ("animal_id", collar.animal_id) if collar and collar.animal_id else ("dev_eui", new_name)
+        proof = steps.CheckProof(0, *subject, age=100, snapshot_count=1000)
+        replacement = steps.Operate(operations.ReplaceCollar(self._create_generator().label, name, new_name))
+        return replacement, steps.AdvanceTime(600), proof, steps.ExchangeFrames((new_name,), 2), proof
+
+    def _draw_replacement_of_an_escaped_collar(self):
+        name = self._stream.choice(sorted(self._world.ranches[0].model.collars) or COLLAR_NAMES)
+        new_name = self._stream.choice(self._list_spare_names() or COLLAR_NAMES)
+        escape = steps.EscapeFence(name, returns=False, is_delayed=self._stream.random() < 0.2)
+        return self._queue_steps(steps.Converge(), escape, *self._build_replacement(name, new_name))
+
+    def _draw_replacement_without_an_ear_tag(self):
+        stream, generator = self._stream, self._create_generator()
+        names = [name for name, collar in generator.ranch.collars.items() if not collar.animal_id]
+        spare_names = self._list_spare_names()
+        if names:
+            new_name = stream.choice(spare_names or COLLAR_NAMES)
+            return self._queue_steps(*self._build_replacement(stream.choice(names), new_name))
+        new_names = [name for name in spare_names if name not in generator.ranch.retired_dev_euis]
+        entry = operations.CollarEntry(stream.choice(new_names or COLLAR_NAMES), generator.draw_herd_id())
+        return steps.Operate(operations.RegisterCollars(generator.label, (entry,)))
+
+    def _draw_reuse_of_a_herd_id(self):
+        """Rename or merge a herd, and give its id to a new herd."""
+        stream, generator = self._stream, self._create_generator()
+        herd_id, other_id = generator.draw_herd_id(), stream.choice(HERD_IDS)
+        if other_id in generator.ranch.herd_keys:
+            removal = operations.MergeHerds(generator.label, other_id, (herd_id,), True)
+        else:
+            removal = operations.RenameHerd(generator.label, herd_id, other_id)
+        creation = operations.CreateHerd(
+            self._create_generator().label, herd_id, generator.draw_dev_euis()[:1]
+        )
+        proof = steps.CheckProof(0, "herd_id", herd_id, age=100, snapshot_count=1000)
+        return self._queue_steps(
+            steps.Operate(removal), proof, steps.Operate(creation), steps.AdvanceTime(600), proof
+        )
 
     def _draw_herd_undo(self):
         generator = self._create_generator()

@@ -163,6 +163,7 @@ def _check_collar(world, model, name, collar):
     device = world.devices[name]
     require_equal("herd_id", name, collar["herd_id"], model.get_herd_id(expected))
     require_equal("animal_id", name, collar["animal_id"], expected.animal_id)
+    world.find_ranch(name).check_key(expected.animal_key, collar["animal_key"])
     require_equal(
         "is_penned", name, collar["is_penned"], bool(model.get_individual_move(expected, model.now_s))
     )

@@ -1,6 +1,7 @@
 """Compares signed proofs with the model's snapshots, and their receipts with what the collars enforced."""
 
 from bisect import bisect
+from functools import partial
 from math import inf
 from operator import attrgetter, itemgetter
 
@@ -26,26 +27,63 @@ async def check_proof(world, step):
     if reply.refusal not in (None, "not_found"):
         raise MismatchError(f"proof was refused with {reply.refusal}", reply.text)
     entries = [] if reply.refusal else await _verify_proof(world, reply)
-    incidents = [] if reply.refusal else reply.json["statement"].get("incidents", [])
-    periods = [] if reply.refusal else reply.json["statement"]["periods"]
-    for snapshot in snapshots:
-        due_entries = [
-            each
-            for each in entries
-            if _is_in_period(ranch, each["due_from"], each["due_until"], snapshot.now_s)
-        ]
-        names = _list_subjects(ranch.model, snapshot, step)
-        _check_instant(snapshot, due_entries, names)
-        _check_periods(ranch, snapshot, periods, names)
-        for name in names:
-            _check_enforced_version(world, ranch, name, entries, incidents, snapshot.now_s)
-    _check_escapes(ranch, step, incidents, snapshots)
+    statement = {"incidents": [], "periods": []} if reply.refusal else reply.json["statement"]
+    incidents = statement["incidents"]
+    errors = []
+    for subject in _list_possible_subjects(ranch.model, step):
+        try:
+            for snapshot in snapshots:
+                _check_snapshot(world, ranch, snapshot, statement, entries, subject(snapshot))
+            _check_escapes(ranch, subject, incidents, snapshots)
+            break
+        except MismatchError as error:
+            errors.append(error)
+    else:
+        raise errors[0]
     _check_incident_causes(world, incidents)
     await _check_edit_proofs(world, ranch, entries)
+    due_entries = _select_due_entries(ranch, entries, snapshots[-1].now_s)
     for entry in due_entries if snapshots[-1].now_s > world.now_s - 1 and not world.backend_lag_s else ():
         is_confirmed = entry["version"] == ranch.collars[entry["dev_eui"]]["confirmed_version"]
         if is_confirmed and not entry["receipts"]:
             raise MismatchError("proof of the present lacks a receipt", str(entry))
+
+
+def _select_due_entries(ranch, entries, time_s):
+    return [entry for entry in entries if _is_in_period(ranch, entry["due_from"], entry["due_until"], time_s)]
+
+
+def _check_snapshot(world, ranch, snapshot, statement, entries, names):
+    _check_instant(snapshot, _select_due_entries(ranch, entries, snapshot.now_s), names)
+    _check_periods(ranch, snapshot, statement["periods"], names)
+    if "periods_without_collar" in statement:
+        is_stated = any(
+            ranch.translator.parse_time(span["started_at"])
+            <= snapshot.now_s
+            <= ranch.translator.parse_time(span["ended_at"])
+            for span in statement["periods_without_collar"]
+        )
+        require_equal("proof's time without a collar", f"{snapshot.now_s} s", is_stated, not names)
+    for name in names:
+        _check_enforced_version(world, ranch, name, entries, statement["incidents"], snapshot.now_s)
+        _check_unreported_time(world, ranch, name, statement["incidents"], snapshot)
+
+
+def _check_unreported_time(world, ranch, name, incidents, snapshot):
+    """Nothing is known of an animal until the first report of the collar that it wears."""
+    fitted_s, time_s = snapshot.collars[name].fitted_s, snapshot.now_s
+    webhook_times_s = world.devices[name].webhook_times_s
+    if any(sent_s <= time_s and arrived_s > fitted_s for sent_s, arrived_s in webhook_times_s):
+        return
+    world.counts["unreported times in proofs"] += 1
+    if not any(
+        incident["dev_eui"] == name
+        and incident["kind"] in ("unknown", "silent", "unrecorded")
+        and _is_in_period(ranch, incident["started_at"], incident["ended_at"], time_s)
+        for incident in incidents
+    ):
+        detail = f"{name} was fitted at {fitted_s} s and unheard at {time_s} s, but it has {incidents}"
+        raise MismatchError("proof omits an unknown time", detail)
 
 
 async def _verify_proof(world, reply):
@@ -112,22 +150,26 @@ async def _check_edit_proofs(world, ranch, entries):
 
 
 def _check_periods(ranch, snapshot, periods, names):
-    actual = [
-        (each["dev_eui"], each["animal_id"], each["herd_id"])
-        for each in periods
-        if _is_in_period(ranch, each["started_at"], each["ended_at"], snapshot.now_s)
+    periods = [
+        period
+        for period in periods
+        if _is_in_period(ranch, period["started_at"], period["ended_at"], snapshot.now_s)
     ]
+    actual = [(period["dev_eui"], period["animal_id"], period["herd_id"]) for period in periods]
     collars = {name: snapshot.collars[name] for name in sorted(names)}
     expected = [(name, collar.animal_id, snapshot.get_herd_id(collar)) for name, collar in collars.items()]
     require_equal("proof's periods", f"the proof at {snapshot.now_s} s", sorted(actual, key=str), expected)
+    for period in periods:
+        ranch.check_key(collars[period["dev_eui"]].animal_key, period["animal_key"])
+        ranch.check_key(collars[period["dev_eui"]].herd_key, period["herd_key"])
 
 
-def _check_escapes(ranch, step, incidents, snapshots):
+def _check_escapes(ranch, subject, incidents, snapshots):
     """A proof has each escape of a collar that was its subject both before and after the report."""
     for name, time_s in ranch.escapes:
         index = bisect(snapshots, time_s, key=attrgetter("now_s"))
         if not 0 < index < len(snapshots) or any(
-            name not in _list_subjects(ranch.model, each, step) for each in snapshots[index - 1 : index + 1]
+            name not in subject(each) for each in snapshots[index - 1 : index + 1]
         ):
             continue
         if not any(
@@ -147,11 +189,33 @@ def _check_incident_causes(world, incidents):
             raise MismatchError("proof has an escape that was never reported", str(incident))
 
 
-def _list_subjects(present, snapshot, step):
-    if step.subject == "herd_id":
-        keys = {model.herd_keys.get(step.value) for model in (present, snapshot)}
-        return [name for name, collar in snapshot.collars.items() if collar.herd_key in keys]
-    return [name for name, collar in snapshot.collars.items() if step.value in (name, collar.animal_id)]
+def _list_possible_subjects(present, step):
+    """Return functions that list the subject's collars in a snapshot. The proof must agree with one.
+
+    The id of no present herd names the last herd with collars that had it. The model allows any that had it.
+    """
+    if step.subject == "dev_eui":
+        return [partial(_list_collar_subjects, present, step.value)]
+    if step.subject == "animal_id":
+        return [partial(_list_members, "animal_key", present.animal_keys.get(step.value))]
+    herd_keys = sorted(key for herd_id, key in present.herd_names if herd_id == step.value)
+    if step.value in present.herd_keys or not herd_keys:
+        herd_keys = [present.herd_keys.get(step.value)]
+    return [partial(_list_members, "herd_key", herd_key) for herd_key in herd_keys]
+
+
+def _list_members(field, key, snapshot):
+    return [name for name, collar in snapshot.collars.items() if getattr(collar, field) == key]
+
+
+def _list_collar_subjects(present, subject_name, snapshot):
+    """A collar's proof includes the earlier collars of an animal that has worn it without an ear tag."""
+    return [
+        name
+        for name, collar in snapshot.collars.items()
+        if name == subject_name
+        or snapshot.now_s < present.untagged_replacements_s.get((subject_name, collar.animal_key), -inf)
+    ]
 
 
 def _check_instant(snapshot, entries, expected_names):

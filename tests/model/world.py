@@ -53,6 +53,9 @@ class Ranch:
     checked_model: RanchModel = field(default_factory=RanchModel)  # This was the state at that time.
     judge: ContainmentJudge = field(default_factory=lambda: ContainmentJudge(SHAPES))
     escapes: list = field(default_factory=list)  # This holds the collar and the time of each reported escape.
+    keys: dict = field(
+        default_factory=dict
+    )  # This pairs the model's keys of animals and herds with the API's.
     events: list = field(default_factory=list)  # These events have been read.
     checked_event_count: int = 0
     recent_models: list = field(default_factory=list)  # These are the states since events were last checked.
@@ -60,6 +63,14 @@ class Ranch:
     restored_release_count: int = 0  # The latest restore brought back this many `ranch_released` events.
     # This maps each collar to the inputs of its last compared plan.
     checked_plans: dict = field(default_factory=dict)
+
+    def check_key(self, model_key, api_key):
+        """An animal or a herd has one key for ever, and no other has it."""
+        if (self.keys.setdefault(model_key, api_key), self.keys.setdefault(api_key, model_key)) != (
+            api_key,
+            model_key,
+        ):
+            raise MismatchError("key has changed or is shared", f"{model_key} has {api_key} in {self.keys}")
 
 
 def list_unmoved_collars(before, after):

@@ -27,12 +27,21 @@ def register_collars(ranch: RanchModel, registration: RegisterCollars) -> None:
             if former.herd_key:
                 _record_past_ends(ranch, resumed, former)
                 _regroup_suspended_pens(ranch, former.herd_key, collar)
-        ranch.collars[entry.dev_eui] = collar._replace(animal_id=entry.animal_id or collar.animal_id)
+        ranch.collars[entry.dev_eui] = _identify_animal(ranch, collar, entry.animal_id, key)
     animal_ids = [collar.animal_id for collar in ranch.collars.values() if collar.animal_id]
     if len(set(animal_ids)) < len(animal_ids):
         raise RefusalError("ear_tag_in_use")
     if not registration.confirm_fence_removal and is_fence_removed(before, ranch, before.collars):
         raise RefusalError("fence_removal")
+
+
+def _identify_animal(ranch: RanchModel, collar: Collar, animal_id: str | None, new_key: str) -> Collar:
+    """An ear tag names one animal for ever. A first ear tag that is new to the ranch is the same animal's."""
+    animal_key = collar.animal_key or new_key
+    if animal_id and animal_id != collar.animal_id:
+        animal_key = ranch.animal_keys.setdefault(animal_id, new_key if collar.animal_id else animal_key)
+    fitted_s = collar.fitted_s if animal_key == collar.animal_key else ranch.now_s
+    return collar._replace(animal_id=animal_id or collar.animal_id, animal_key=animal_key, fitted_s=fitted_s)
 
 
 def _record_past_ends(ranch: RanchModel, resumed: RanchModel, collar: Collar) -> None:
@@ -111,6 +120,7 @@ def _select_source(ranch: RanchModel, dev_euis: Sequence[str], copy_plan_from: s
 
 def _add_herd(ranch: RanchModel, label: str, herd_id: str, source_key: str | None) -> None:
     key = ranch.herd_keys[herd_id] = f"{herd_id}:{label}"
+    ranch.herd_names.add((herd_id, key))
 
     def copy_moves(moves: Timeline) -> Timeline:
         return tuple(move._replace(name=f"{key}/{move.name}") for move in moves)
@@ -167,7 +177,7 @@ def rename_herd(ranch: RanchModel, renaming: operations.RenameHerd) -> None:
     if renaming.id in ranch.herd_keys:
         raise RefusalError("herd_exists")
     ranch.herd_keys[renaming.id] = ranch.get_herd_key(renaming.herd_id)
-    del ranch.herd_keys[renaming.herd_id]
+    ranch.herd_names.add((renaming.id, ranch.herd_keys.pop(renaming.herd_id)))
 
 
 def delete_herd(ranch: RanchModel, deletion: operations.DeleteHerd) -> None:
@@ -188,7 +198,9 @@ def replace_collar(ranch: RanchModel, replacement: operations.ReplaceCollar) -> 
         ):
             raise RefusalError("collar_in_use")
         del ranch.timelines[ranch.collars[dev_eui].timeline_key]
-    ranch.collars[dev_eui] = collar
+    ranch.collars[dev_eui] = collar._replace(fitted_s=ranch.now_s)
+    if not collar.animal_id:
+        ranch.untagged_replacements_s[dev_eui, collar.animal_key] = ranch.now_s
     del ranch.collars[replacement.old_dev_eui]
     ranch.retired_dev_euis = ranch.retired_dev_euis - {dev_eui} | {replacement.old_dev_eui}
 

@@ -42,6 +42,8 @@ class Collar(NamedTuple):
     timeline_key: str  # This is the key of the collar's individual moves. A replacement collar inherits it.
     animal_id: str | None
     joined_s: float = 0.0
+    animal_key: str = ""
+    fitted_s: float = 0.0  # The collar was put on its animal at this time.
 
 
 class Delta(NamedTuple):
@@ -75,6 +77,10 @@ class RanchModel:
     herd_keys: dict[str, str] = field(default_factory=dict)  # This maps each herd id to its timeline key.
     collars: dict[str, Collar] = field(default_factory=dict)  # This holds only the active collars.
     retired_dev_euis: set[str] = field(default_factory=set)
+    animal_keys: dict[str, str] = field(default_factory=dict)  # This maps every ear tag so far to its animal.
+    herd_names: set[tuple[str, str]] = field(default_factory=set)  # Each is an id so far, and its herd's key.
+    # This maps a DevEUI and the key of an animal without an ear tag to the time of their last replacement.
+    untagged_replacements_s: dict[tuple[str, str], float] = field(default_factory=dict)
     timelines: dict[str, Timeline] = field(default_factory=dict)
     changes: dict[str, Change] = field(default_factory=dict)  # The key is the change's label.
     paddock_shapes: dict[str, str] = field(default_factory=dict)

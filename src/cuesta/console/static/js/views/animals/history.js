@@ -76,10 +76,10 @@ function listEntries(statement, ranch) {
   const formatTime = (time) => formatDateTime(time, ranch);
   const formatPeriod = (start, end) => `${formatTime(start)} – ${end ? formatTime(end) : translate("Now")}`;
   const fenceEntries = statement.edits.flatMap((edit) =>
-    mergeAssignments(edit.assignments).map(({ due_from, due_until, possible_from, possible_until, receipts }) => {
-      // A collar keeps a fence until it has the next one, however long that has been due.
-      const [time, end] = possible_from ? [due_from ?? possible_from, possible_until] : [due_from, due_until];
-      const isOutlasting = due_until && (!end || Date.parse(end) - Date.parse(due_until) >= MINUTE_MS);
+    mergeAssignments(edit.assignments).map((assignment) => {
+      const { due_from: dueFrom, due_until: dueUntil, possible_from: possibleFrom, receipts } = assignment;
+      const [time, end] = [dueFrom ?? possibleFrom, findFenceEnd(assignment, statement.periods)];
+      const isKeptLonger = dueUntil && (!end || Date.parse(end) - Date.parse(dueUntil) >= MINUTE_MS);
       const receipt = receipts.find(({ kind }) => kind === "confirmed");
       return {
         time,
@@ -87,9 +87,10 @@ function listEntries(statement, ranch) {
         title: getFenceName({ ...edit, has_fence: edit.rings.length > 0 }),
         details: [
           formatPeriod(time, end),
-          isOutlasting && translate("Due until {time}, and possibly enforced since", { time: formatTime(due_until) }),
+          isKeptLonger &&
+            translate("Due until {time}. The collar may have kept it longer.", { time: formatTime(dueUntil) }),
           joinDetails(
-            !due_from && translate("Not due, but possibly enforced"),
+            !dueFrom && translate("Not due, but possibly enforced"),
             receipt
               ? translate("Confirmed {time}", { time: formatTime(receipt.received_at) })
               : translate("Not confirmed"),
@@ -134,6 +135,19 @@ function listEntries(statement, ranch) {
     };
   });
   return [...incidentEntries, ...gapEntries, ...fenceEntries, ...periodEntries];
+}
+
+/** A collar keeps a fence until it has the next one, however long that has been due, or until it is replaced. */
+function findFenceEnd({ dev_eui, due_until, possible_from, possible_until }, periods) {
+  if (!possible_from) return due_until;
+  const replacement = periods.find(
+    (period) =>
+      period.dev_eui === dev_eui &&
+      period.end_reason === "replaced" &&
+      Date.parse(period.ended_at) >= Date.parse(possible_from),
+  );
+  const endTimes = [possible_until, replacement?.ended_at].filter(Boolean);
+  return endTimes.sort((left, right) => Date.parse(left) - Date.parse(right))[0];
 }
 
 /** A proof divides an assignment at each change of herd, name or ear tag, although the fence continues. */
