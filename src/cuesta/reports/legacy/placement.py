@@ -16,9 +16,11 @@ from cuesta.protocol.records import Arrival, ContainmentReport
 from cuesta.reports.legacy.report_order import (
     fits_between,
     get_frame_gap,
+    has_certain_order,
     is_ambiguous,
     is_near_successor,
     is_ordered,
+    is_proven_later,
     is_successor,
 )
 
@@ -131,8 +133,13 @@ def _find_time_range(
     while any(each.reported_at == latest_time for each in anchors):  # It must be inside a gap.
         latest_time = math.nextafter(latest_time, math.inf)
     bounds = [latest_time - MAX_WEBHOOK_DELAY_S if is_recent else get_earliest_time(report)]
-    if report.is_answer:
-        bounds += (each.reported_at for each in anchors if each.is_escaped and each.reported_at < latest_time)
+    # Costs only choose among the orders that the log's own proofs of succession allow.
+    bounds += (
+        anchor.reported_at
+        for anchor in anchors
+        if anchor.is_escaped and anchor.reported_at < latest_time
+        if report.is_answer or (has_certain_order(anchor) and is_proven_later(anchor, report, math.inf))
+    )
     return max(bounds), latest_time
 
 
