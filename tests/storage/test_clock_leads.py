@@ -74,14 +74,13 @@ async def test_an_escape_has_its_true_times_after_a_lead(ranch, containment, ser
     assert await collar.list_incidents() == [escape]
 
 
-@pytest.mark.xfail(strict=True, reason="After a restart, nothing shows which of two times was the wrong one.")
 async def test_an_escape_has_its_true_time_after_a_restart_has_corrected_the_clock(ranch):
     collar = await start_collar(ranch)
     await collar.send_reports(after_s=LEAD_S)
     await step_clock_back(collar, None)
     [uplink] = await collar.send_reports("escaped")
     [escape] = await list_escapes(collar)
-    assert escape.started_at == uplink.received_at
+    assert (escape.started_at, escape.is_uncertain) == (uplink.received_at, True)
 
 
 async def test_the_reports_of_a_lead_that_outlasted_its_size_keep_their_order(ranch):

@@ -72,12 +72,14 @@ def build_statement(
 
 def _describe_incident(part: AnimalIncident, now: float) -> dict[str, Any]:
     period, incident = part
+    if incident.ended_at > now:  # A clock that was ahead can have dated its end.
+        incident = incident._replace(end_position=None, end_containment=None)
     containment = incident.end_containment
     return {
         **incident._asdict(),
         "animal_key": period.animal_key,
         "animal_id": period.animal_id,
-        "is_truncated": part.is_truncated,
+        "is_truncated": part.is_truncated and incident.ended_at <= now,
         "ended_at": _omit_future(incident.ended_at, now),
         "ended_as": None if containment is None else Containment(containment).name.lower(),
     }

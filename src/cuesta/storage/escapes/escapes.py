@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from cuesta.domain.clock_leads import ClockLead
-from cuesta.domain.timestamps import MAX_WEBHOOK_DELAY_S
+from cuesta.domain.timestamps import MAX_WEBHOOK_DELAY_S, MAX_WEBHOOK_LATENCY_S
 from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.records import ContainmentReport
 from cuesta.protocol.report import Containment
@@ -307,6 +307,9 @@ def _describe_escape(dev_eui: str, escape: Escape) -> dict[str, Any]:
         "escape": escape,
         "is_uncertain": escape.is_uncertain,
     }
+    if 0 < escape.first.arrived_at < escape.first.reported_at - MAX_WEBHOOK_LATENCY_S:
+        # A clock has stepped back, and either time can be the wrong one.
+        row |= {"started_at": escape.first.arrived_at, "is_uncertain": True}
     if end := escape.end:
         row |= {"end_position": end.position, "end_containment": end.containment}
     return row

@@ -9,6 +9,7 @@ from cuesta.domain.history import Period, Span
 from cuesta.domain.status import SILENCE_S
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.escapes.incidents import Incident, fetch_fitting_gaps, fetch_incidents
+from cuesta.storage.proofs.future_records import replace_future_records
 from cuesta.storage.proofs.intervals import MAX_ENTRY_COUNT, check_entry_count
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
@@ -45,6 +46,7 @@ async def fetch_period_incidents(ranch: RanchSnapshot, spans: Mapping[Period, Sp
     )
     incidents += await fetch_fitting_gaps(ranch.connection, list(periods), start, end)
     check_entry_count(len(incidents))
+    incidents = await replace_future_records(ranch.connection, list(periods), incidents, ranch.plan_time)
     result: list[AnimalIncident] = []
     async for batch in iterate_batches(incidents):
         for incident in batch:
