@@ -6,17 +6,15 @@ from collections.abc import Collection, Mapping
 from asyncpg import Record
 
 from cuesta.domain.ear_tags import normalize_ear_tag
+from cuesta.storage.collars.ear_tags import TAGGED_PERIODS
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
 # Another spelling of an ear tag is copied to the open period only, so an animal's last period has its tag.
-_SELECT_LAST_EAR_TAGS = """
+_SELECT_LAST_EAR_TAGS = f"""
     SELECT animal_key, (
         SELECT animal_id FROM periods WHERE animal_key = tagged.animal_key
         ORDER BY ended_at DESC, started_at DESC, index DESC LIMIT 1
-    ) FROM (
-        SELECT DISTINCT animal_key FROM periods WHERE ranch_id = $1
-            AND build_ear_tag_key(animal_id) IN (SELECT build_ear_tag_key(tag) FROM unnest($2::text[]) AS tag)
-    ) AS tagged
+    ) FROM (SELECT DISTINCT animal_key FROM {TAGGED_PERIODS}) AS tagged
 """
 
 

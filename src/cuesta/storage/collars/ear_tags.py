@@ -7,6 +7,14 @@ from cuesta.domain.ear_tags import normalize_ear_tag
 from cuesta.storage.errors import ConflictError, InvalidInputError, NotFoundError
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
+# These are the periods of the ranch $1 that may have one of the ear tags $2. OFFSET 0 keeps each lookup an
+# index scan: the statistics know nothing of a ranch that is being imported.
+TAGGED_PERIODS = """
+    (SELECT DISTINCT build_ear_tag_key(tag) AS tag_key FROM unnest($2::text[]) AS tag) AS tags, LATERAL (
+        SELECT * FROM periods WHERE ranch_id = $1 AND build_ear_tag_key(animal_id) = tag_key OFFSET 0
+    ) AS tagged_periods
+"""
+
 
 class CollarNotFoundError(NotFoundError):
     def __init__(self, ranch_id: str, name: str) -> None:
@@ -70,10 +78,7 @@ async def _find_collars(
 
 async def _find_wearers(ranch: RanchSnapshot, tags: Collection[str]) -> dict[str, list[str]]:
     """Return the active collars that may have one of `tags`, by their normalized ear tag."""
-    query = """
-        SELECT animal_id, dev_eui FROM periods WHERE ranch_id = $1 AND ended_at = 'Infinity'
-            AND build_ear_tag_key(animal_id) IN (SELECT build_ear_tag_key(tag) FROM unnest($2::text[]) AS tag)
-    """
+    query = f"SELECT animal_id, dev_eui FROM {TAGGED_PERIODS} WHERE ended_at = 'Infinity'"
     wearers = defaultdict(list)
     for animal_id, dev_eui in await ranch.connection.fetch(query, ranch.ranch_id, list(tags)) if tags else ():
         wearers[normalize_ear_tag(animal_id)].append(dev_eui)

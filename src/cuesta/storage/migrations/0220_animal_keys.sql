@@ -63,7 +63,9 @@ WITH RECURSIVE ambiguous_tags AS (  -- Release 0.1.0 allowed one ear tag on seve
     ) AS counted WHERE successor_count = 1 AND predecessor_count = 1
 ), chains AS (
     SELECT old_dev_eui AS dev_eui, old_index AS first_index, old_dev_eui || ' ' || old_index AS origin
-    FROM replacements WHERE (old_dev_eui, old_index) NOT IN (SELECT dev_eui, first_index FROM replacements)
+    FROM replacements r WHERE NOT EXISTS (
+        SELECT FROM replacements WHERE (dev_eui, first_index) = (r.old_dev_eui, r.old_index)
+    )
     UNION ALL
     SELECT r.dev_eui, r.first_index, origin
     FROM chains c JOIN replacements r ON (r.old_dev_eui, r.old_index) = (c.dev_eui, c.first_index)
@@ -103,5 +105,6 @@ SELECT * FROM (
     FROM wearings w JOIN contacts USING (dev_eui) JOIN ranches USING (ranch_id)
     WHERE start_reason IS DISTINCT FROM 'retagged' AND seen_at > started_at
         AND started_at >= coalesce(greatest(incidents_since, pruned_until), 0)
-) AS first_reports WHERE reported_at > started_at;
+) AS first_reports WHERE reported_at > started_at
+ORDER BY reported_at;  -- Finishes the lookups before the table grows.
 DROP TABLE wearings, wearing_keys;
