@@ -80,7 +80,7 @@ def test_animal_is_penned_and_returned_and_its_history_proves_it(ranch, page):
     confirm_dialog(page, "Return to herd")
 
     follow_link(page, "History and proof")
-    expected_rows = ["^Home.*Not confirmed", "^Hill.*Confirmed", "^Home.*Confirmed", "^In cows"]
+    expected_rows = ["^Home.*Not confirmed", "^Hill.*Confirmed", "^Home.*Confirmed", "^Unknown", "^In cows"]
     unfenced_title = "No fence was enforced"  # The collar reported that before it had its first fence.
     other_rows = page.locator(".row", has_not_text=unfenced_title)
     expect(other_rows).to_have_text([re.compile(pattern) for pattern in expected_rows])

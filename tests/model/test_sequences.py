@@ -200,7 +200,7 @@ async def test_operations_follow_the_model_through_the_http_server_and_the_api_w
     async with start_cluster_node(tmp_path) as node:
         sequence = Sequence(node)
         generator = RegroupingStepGenerator(sequence.world, seed=0)
-        drawn_steps = (generator.draw_step() for _ in range(120))
+        drawn_steps = (generator.draw_step() for _ in range(170))
         result = await sequence.run_steps(step for step in drawn_steps if isinstance(step, step_types))
     assert result.error is None, result.format_failure()
     assert result.counts["operations"] > 40
