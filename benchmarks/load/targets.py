@@ -147,7 +147,7 @@ def format_ms(milliseconds):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--checkout", type=Path, default=Path(), help="Whose nodes and ingress to run.")
+    parser.add_argument("--checkout", type=Path, default=Path(), help="Whose nodes to run; 0.5.0 or later.")
     parser.add_argument("--env", action="append", default=[], help="NAME=VALUE, for both.")
     parser.add_argument("--dialect", type=Dialect, default=Dialect.TTS)
     parser.add_argument("--nodes", type=int, help="Overrides the case's number of nodes.")

@@ -4,6 +4,7 @@ import json
 import os
 from collections import Counter
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
@@ -11,12 +12,16 @@ from cuesta.bench import consoles
 from cuesta.bench.consoles import Consoles
 from cuesta.bench.plan import LoadPlan
 from cuesta.bench.report import Measurements, build_report
+from cuesta.bench.run import _verify_fleet
 from cuesta.bench.samples import OPERATIONS, GeneratorResult, Samples, summarize_samples
 from cuesta.bench.usage import machine
 from cuesta.bench.usage.database import DatabaseSample, summarize_database
 from cuesta.bench.usage.machine import MachineMonitor, MachineSnapshot, Usage
+from cuesta.cli.common.errors import CommandError
+from cuesta.cli.simulation.bench import _print_result
 from cuesta.cli.simulation.bench_report import print_report
 from cuesta.client.transport import Transport
+from cuesta.simulator.run.errors import SimulationError
 
 
 def create_snapshot(time_s, node_pid=1):
@@ -29,19 +34,17 @@ def create_snapshot(time_s, node_pid=1):
     return MachineSnapshot(time_s, 4, cpu_times_s, 1000 * time_s, 0, 0, 0, {"vda": time_s / 10}, services)
 
 
-def build_phases(*phase_snapshots):
+def create_report(*phase_snapshots):
     samples = {operation: Samples() for operation in OPERATIONS}
     for second in range(20):
         for _ in range(100):
             samples["uplink"].record_success(second, second + 0.01)
     measurements = Measurements(0, [GeneratorResult(samples, {})], phase_snapshots[0], phase_snapshots, [])
-    report = build_report(100, LoadPlan([100] * (len(phase_snapshots) - 1), 10), measurements, [])
-    print_report(report)
-    return report.phases
+    return build_report(100, LoadPlan([100] * (len(phase_snapshots) - 1), 10), measurements)
 
 
 def test_a_machines_time_is_divided_among_its_services_and_its_waits():
-    [phase] = build_phases({"a": create_snapshot(10)}, {"a": create_snapshot(20)})
+    [phase] = create_report({"a": create_snapshot(10)}, {"a": create_snapshot(20)}).phases
     report = phase.machines["a"]
     assert report.role_cores == {"node": 1, "api": 0.5, "generator": 0.5}
     assert (report.other_cores, report.stolen_cores, report.disk_wait_cores, report.idle_cores) == (
@@ -57,16 +60,31 @@ def test_a_machines_time_is_divided_among_its_services_and_its_waits():
 def test_a_host_that_does_not_answer_leaves_the_cost_per_uplink_unknown(capsys):
     snapshots = [{"a": create_snapshot(time_s), "b": create_snapshot(time_s)} for time_s in (10, 20, 30)]
     snapshots[2]["b"] = None
-    measured, unmeasured = build_phases(*snapshots)
+    print_report(report := create_report(*snapshots))
+    measured, unmeasured = report.phases
     assert measured.cpu_us_per_uplink is not None
     assert (unmeasured.cpu_us_per_uplink, unmeasured.machines["b"]) == (None, None)
     assert "no answer" in capsys.readouterr().out
 
 
+async def test_a_failed_verification_keeps_the_measurements_and_fails_the_command(capsys):
+    async def run_step(step):
+        raise SimulationError("status 503")
+
+    report = create_report({"a": create_snapshot(10)}, {"a": create_snapshot(20)})
+    await _verify_fleet(SimpleNamespace(load_hosts=[SimpleNamespace(run_step=run_step)]), report)
+    with pytest.raises(CommandError, match="could not be verified: status 503") as caught:
+        _print_result(report, as_json=False)
+    assert caught.value.exit_code == 1
+    output = capsys.readouterr().out
+    assert "CPU per uplink" in output
+    assert "Final state correct" not in output
+
+
 def test_a_restarted_service_counts_from_its_start():
     restarted = create_snapshot(110)
     restarted.services["backend-0"] = Usage(7, 3, 2)
-    [phase] = build_phases({"a": create_snapshot(100)}, {"a": restarted})
+    [phase] = create_report({"a": create_snapshot(100)}, {"a": restarted}).phases
     assert phase.services["backend-0"].cpu_cores == 0.3
 
 

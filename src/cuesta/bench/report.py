@@ -1,7 +1,7 @@
 """The result of a benchmark run."""
 
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from cuesta.bench.plan import LoadPlan
 from cuesta.bench.samples import OPERATIONS, GeneratorResult, Operation, Summary, summarize_samples
@@ -65,12 +65,11 @@ class BenchReport:
     group_fragment_count: int  # One for each member that took a fragment from a group frame.
     max_generator_cpu_cores: float  # A value near 1 means that the generator limited the run.
     max_generator_lag_s: float  # Latencies include this lag, and a lag of 5 s fails every webhook.
-    violations: list[str]
+    is_verified: bool = False  # Otherwise `violations` has only the reason.
+    violations: list[str] = field(default_factory=list)
 
 
-def build_report(
-    collar_count: int, load: LoadPlan, measurements: Measurements, violations: list[str]
-) -> BenchReport:
+def build_report(collar_count: int, load: LoadPlan, measurements: Measurements) -> BenchReport:
     results = measurements.results
 
     def build_timeline(operation: Operation) -> list[Summary]:
@@ -91,7 +90,6 @@ def build_report(
         group_fragment_count=sum(result.group_fragment_count for result in results),
         max_generator_cpu_cores=max(result.max_cpu_cores for result in results),
         max_generator_lag_s=max(result.max_lag_s for result in results),
-        violations=violations,
     )
 
 

@@ -58,9 +58,21 @@ async def run_bench(options: BenchOptions, show_progress: ProgressCallback) -> B
             await _prepare_fleet(options, testbed, operator, show_progress)
             measurements = await _measure_load(options, testbed, operator, empty_snapshots, show_progress)
             show_progress("Verifying every collar", options.load.duration_s)
+            report = build_report(options.collar_count, options.load, measurements)
+            await _verify_fleet(testbed, report)
+    return report
+
+
+async def _verify_fleet(testbed: Testbed, report: BenchReport) -> None:
+    """The measurements are kept if the cluster has not recovered from the load."""
+    try:
+        with translate_errors():
             replies = await _run_step(testbed, messages.VerifyFleet())
-    violations = [violation for reply in replies for violation in reply.violations]
-    return build_report(options.collar_count, options.load, measurements, violations)
+    except SimulationError as error:
+        report.violations = [f"the final states could not be verified: {error}"]
+    else:
+        report.violations = [violation for reply in replies for violation in reply.violations]
+        report.is_verified = True
 
 
 async def _prepare_fleet(

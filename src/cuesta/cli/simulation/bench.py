@@ -25,7 +25,14 @@ from cuesta.simulator.run.errors import SimulationError
 DEFAULT_UPLINK_RATE = 1100
 MAX_COLLAR_COUNT = 5_000_000
 COLLARS_PER_GROUP_GENERATOR = 15_000  # The warm-up needs more generators than the load.
-UPLINK_RATE_PER_GENERATOR = {Mix.DAWN: 1000, Mix.ENQUEUE_HEAVY: 400}
+COLLARS_PER_GENERATOR = 125_000  # Each generator registers and verifies one ranch at a time.
+# Each generator is then about half busy. More would spend their time on wake-ups (journal/generator-cost.md).
+UPLINK_RATE_PER_GENERATOR = {
+    (Mix.DAWN, Dialect.TTS): 2000,
+    (Mix.DAWN, Dialect.CHIRPSTACK): 1200,
+    (Mix.ENQUEUE_HEAVY, Dialect.TTS): 400,
+    (Mix.ENQUEUE_HEAVY, Dialect.CHIRPSTACK): 400,
+}
 CONSOLES_PER_GENERATOR = 300
 SATURATED_GENERATOR_CORES = 0.9
 LISTED_VIOLATION_COUNT = 10
@@ -177,6 +184,8 @@ def _print_result(report: BenchReport, as_json: bool) -> None:
         print_report(report)
     if report.max_generator_cpu_cores > SATURATED_GENERATOR_CORES:
         print_warning("a load generator was saturated, so the latencies include its delay")
+    if not report.is_verified:
+        raise CommandError(report.violations[0], EXIT_FAILURE)
     if report.violations:
         details = "\n".join(report.violations[:LISTED_VIOLATION_COUNT])
         raise CommandError(f"{len(report.violations):,} collars have a wrong state:\n{details}", EXIT_FAILURE)
@@ -204,9 +213,11 @@ def _count_generators(collar_count: int, console_count: int, load: LoadPlan, tra
     needed_count = (
         collar_count / COLLARS_PER_GROUP_GENERATOR
         if traffic.group_fraction
-        else max(load.rates) / traffic.copy_count / UPLINK_RATE_PER_GENERATOR[traffic.mix]
+        else max(load.rates) / traffic.copy_count / UPLINK_RATE_PER_GENERATOR[traffic.mix, traffic.dialect]
     )
-    return math.ceil(needed_count + console_count / CONSOLES_PER_GENERATOR)
+    return math.ceil(
+        max(needed_count + console_count / CONSOLES_PER_GENERATOR, collar_count / COLLARS_PER_GENERATOR)
+    )
 
 
 def _build_local_setup(

@@ -19,11 +19,10 @@ def print_report(report: BenchReport) -> None:
             f"{report.group_member_count:,} collars are in groups, "
             f"and took {report.group_fragment_count:,} fragments from group frames."
         )
-    correct_count = report.collar_count - len(report.violations)
-    print(
-        f"{report.confirmation_count:,} fences confirmed. "
-        f"Final state correct for {correct_count:,} of {report.collar_count:,} collars."
-    )
+    print(f"{report.confirmation_count:,} fences confirmed.")
+    if report.is_verified:
+        correct_count = report.collar_count - len(report.violations)
+        print(f"Final state correct for {correct_count:,} of {report.collar_count:,} collars.")
 
 
 def _print_phase(phase: PhaseReport) -> None:
