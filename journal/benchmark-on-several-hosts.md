@@ -13,8 +13,7 @@ Each generator plays the network server of its ranches, so a node needs each ran
 | `{ranch_id}` in one URL | A node keeps a connection pool for each distinct URL, so 7,000 ranches would have 7,000 pools. A router in front of the generators would add a hop to each measured enqueue. |
 | Keys that are prefixes, and ranch ids that name their generator | Chosen. The setting has one entry for each generator, 5 KB for 128, and one cluster serves any fleet. |
 
-The price is that this benchmark cannot drive the nodes of release 0.4.2. Compare releases with the `cuesta bench` of each; its default load is unchanged
-but for the choice of the herds that are edited and read.
+The nodes of release 0.4.2 match no prefixes, so `benchmarks/load/targets.py`, which compares checkouts, still names every ranch.
 
 ## The workers
 

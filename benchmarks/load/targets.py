@@ -8,6 +8,7 @@ of the nodes, the ingress and the store; and the busiest node's main process.
 """
 
 import argparse
+import json
 import os
 import sys
 from dataclasses import dataclass, replace
@@ -21,8 +22,9 @@ from benchmarks.checkouts import use_checkout
 from benchmarks.load import disturbances
 from benchmarks.load.generator import DisturbedGenerator
 from benchmarks.load.timeline import Timeline
-from cuesta.bench import run
-from cuesta.bench.plan import LoadPlan, Traffic
+from cuesta.bench import run, setups
+from cuesta.bench.node_settings import build_node_environment
+from cuesta.bench.plan import LoadPlan, Traffic, plan_ranches, split_ranches
 from cuesta.bench.run import BenchOptions, run_bench
 from cuesta.bench.setups import LocalSetup
 from cuesta.integrations.dialect import Dialect
@@ -59,6 +61,7 @@ CASES = {
     "backlog": Case(
         [0, *[1100] * 4], 12, ((disturbances.collect_backlog, 0, 0), (disturbances.send_backlog, 24, 0))
     ),
+    "million-steady": build_million_case([15_000] * 2, 20),
     "million": build_million_case([18_000] * 3, 20, ((disturbances.kill_node, 40, 0),)),
     "million-large-ranch": build_million_case([18_000] * 2, 15, large_ranch_size=50_000),
     # Registering a million collars takes minutes, so one run has several disturbances in turn.
@@ -81,6 +84,17 @@ CASES = {
 }
 
 
+def build_environment_by_ranch(ranches, traffic, key, queue_urls, broker_urls):
+    """Name every ranch, because the nodes of a checkout before 0.5.0 match no prefixes."""
+    shares = zip(split_ranches(ranches, len(queue_urls)), queue_urls, strict=True)
+    urls = json.dumps(
+        {ranch.ranch_id: url for share, url in shares for ranch in share}, separators=(",", ":")
+    )
+    return build_node_environment(traffic, key, queue_urls, broker_urls) | {
+        "CUESTA_NETWORK_SERVER_URLS": urls
+    }
+
+
 def run_case(case, dialect, seed=1, prints_timeline=False):
     cpus = os.sched_getaffinity(0)
     timeline = Timeline()
@@ -88,6 +102,8 @@ def run_case(case, dialect, seed=1, prints_timeline=False):
     schedule = *case.schedule, (timeline.record_usage, 0, duration_s)
     os.environ["PYTHONPATH"] = str(Path.cwd())  # A generator's process imports its class by name.
     run.Generator = DisturbedGenerator
+    ranches = plan_ranches(case.collar_count, seed, large_ranch_size=case.large_ranch_size)
+    setups.build_node_environment = partial(build_environment_by_ranch, ranches)
     options = BenchOptions(
         collar_count=case.collar_count,
         seed=seed,
@@ -147,7 +163,7 @@ def format_ms(milliseconds):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--checkout", type=Path, default=Path(), help="Whose nodes to run; 0.5.0 or later.")
+    parser.add_argument("--checkout", type=Path, default=Path(), help="Whose nodes and ingress to run.")
     parser.add_argument("--env", action="append", default=[], help="NAME=VALUE, for both.")
     parser.add_argument("--dialect", type=Dialect, default=Dialect.TTS)
     parser.add_argument("--nodes", type=int, help="Overrides the case's number of nodes.")
