@@ -519,4 +519,3 @@ class Node:
             if age_s < REGISTRATION_LIFETIME_S and address != self.settings.node_address
         ]
         self.peers.set_addresses(addresses)
-        self._group_runner.set_nodes(self.settings.node_address, addresses)

@@ -44,10 +44,7 @@ class DeliverySettings:
     scheduler: SchedulerName = SchedulerName.AIRTIME
     encoding: EncodingName = EncodingName.DELTA
     poll_hints: bool = True
-    # This gives one frame to up to 32 collars, which shortens the dawn rollout from 52 to 6 minutes. It is
-    # off because the key of one stolen member can forge a fence for the others. Turn it on if the collars
-    # protect their keys against extraction. See journal/group-key-forgery.md.
-    group_delivery: bool = False
+    group_delivery: bool = True  # With False, all collars leave their groups.
     # This sizes fragments for protocol 1 collars to the data rate, up to 242 bytes, so that most fences take
     # one downlink. It is off because those collars cannot announce that they accept such frames. Turn it on
     # if all of them do. See journal/large-fragments.md.

@@ -20,12 +20,13 @@ from cuesta.integrations.tts.correlation import format_correlation_id
 from cuesta.lorawan.events import QueueUpdate
 from cuesta.lorawan.server_records import DownlinkCounters
 from cuesta.protocol.fence import Assignment, Fence
-from cuesta.protocol.group_records import RanchGroups
+from cuesta.protocol.group_records import RanchGroups, SenderLease
 from cuesta.protocol.records import ClaimResult, CollarRecord
 from cuesta.protocol.tags import derive_collar_key
 from cuesta.reconciler.airtime.gateways import GatewayTable, RanchGateways
 from cuesta.reconciler.downlinks.machine import Signal
 from cuesta.reconciler.downlinks.tracker import DownlinkTracker, Wakeup
+from cuesta.reconciler.groups.sessions import LEASE_DURATION_S
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.simulator.scenario import Scenario
@@ -158,15 +159,18 @@ class CellRun:
         if groups.take_maintenance(now):
             *_, regrouping = groups.plan_regrouping(now, self._random)
             if regrouping:
+                extended_records = {record.group.address: record for record in regrouping.extended_records}
                 kept_records = (
-                    state.record
+                    extended_records.get(address, state.record)
                     for address, state in groups.roster.groups.items()
                     if address not in regrouping.retired_addresses
                 )
                 groups.update_groups(RanchGroups((*kept_records, *regrouping.new_records), last_version=0))
             for state in groups.roster.groups.values():
-                state.record_session()
-        groups.fill_windows(0, now)
+                state.sessions.record_periods(state.sessions.get_needed_periods(now))
+        groups.fill_windows(now)
+        addresses = groups.take_lease_requests(now)
+        groups.record_leases(addresses, dict.fromkeys(addresses, SenderLease(0, now, now + LEASE_DURATION_S)))
         self._start_writes(reconciler.downlinks)
 
     def _read_counters(self) -> None:

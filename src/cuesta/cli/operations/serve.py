@@ -122,7 +122,7 @@ def serve(
         bool, build_option("POLL_HINTS", "Tell collars when to report next.")
     ] = _DEFAULTS.poll_hints,
     group_delivery: Annotated[
-        bool, build_option("GROUP_DELIVERY", "Form groups, whose members share a key that signs fences.")
+        bool, build_option("GROUP_DELIVERY", "Serve many protocol 3 collars with one signed frame.")
     ] = _DEFAULTS.group_delivery,
     large_fragments: Annotated[
         bool, build_option("LARGE_FRAGMENTS", "Size fragments to the data rate, beyond 51 bytes.")

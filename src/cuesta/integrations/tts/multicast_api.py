@@ -22,7 +22,7 @@ from cuesta.integrations.tts.correlation import list_group_correlation_ids
 from cuesta.lorawan.data_rate_index import encode_downlink_data_rate
 from cuesta.lorawan.multicast import MulticastFrame, MulticastSession
 
-_DEVICE_ID_PREFIX = "cuesta-group-"
+_DEVICE_ID_PREFIX = "cuesta-session-"
 REQUIRED_RIGHTS = (
     "RIGHT_APPLICATION_DEVICES_READ",
     "RIGHT_APPLICATION_DEVICES_WRITE",

@@ -13,13 +13,18 @@ from cuesta.integrations.errors import NetworkServerError
 from cuesta.integrations.multicast_client import MulticastClient
 from cuesta.node.delivery.downlinks import QueueWriters
 from cuesta.node.ranches.registry import LoadedRanch, Ranches
-from cuesta.protocol.bursts import SENDER_COUNT
 from cuesta.protocol.group_records import Regrouping
+from cuesta.reconciler.groups.sessions import LEASE_DURATION_S, GroupSessions
 from cuesta.service.logs import ThrottledWarning
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.storage.connection.batches import iterate_with_pauses
 from cuesta.storage.connection.database import Database
-from cuesta.storage.delivery.multicast_groups import delete_retired_group, save_regrouping
+from cuesta.storage.delivery.multicast_groups import (
+    delete_retired_group,
+    lease_sender_indices,
+    save_regrouping,
+    save_session_periods,
+)
 from cuesta.storage.errors import StoreUnavailableError
 
 
@@ -39,13 +44,8 @@ class GroupRunner:
         self._multicast = multicast
         self._clock = clock
         self._tasks = tasks
-        self._sender_index = 0
         self._maintained_ranch_ids: set[str] = set()  # These ranches have a pass in progress.
         self._refusal_warning = ThrottledWarning("multicast_refused")
-
-    def set_nodes(self, own_address: str, other_addresses: list[str]) -> None:
-        """Give this node its own frame counters, by its rank among the registered nodes."""
-        self._sender_index = sum(address < own_address for address in other_addresses) % SENDER_COUNT
 
     def start_timer(self, ranch: LoadedRanch) -> asyncio.Task[None] | None:
         """Return a task that ends once the timer is set, or None if the ranch needs no earlier timer."""
@@ -74,12 +74,23 @@ class GroupRunner:
             groups = ranch.reconciler.groups
             now = max(self._clock.get_time(ranch.ranch_id), wakeup_at)  # A timer can expire slightly early.
             needs_maintenance = groups.take_maintenance(now)
-            groups.fill_windows(self._sender_index, now)
+            groups.fill_windows(now)
             writes = self.start_writes_and_timer(ranch)
+            if addresses := groups.take_lease_requests(now):
+                await self._lease_sender_indices(ranch, addresses, now)
             if needs_maintenance and not ranch.is_stale and ranch.ranch_id not in self._maintained_ranch_ids:
                 await self._maintain_groups(ranch, now)
             if writes:
                 await writes
+
+    async def _lease_sender_indices(self, ranch: LoadedRanch, addresses: list[int], now: float) -> None:
+        groups = ranch.reconciler.groups
+        leases = {}
+        try:
+            leases = await lease_sender_indices(self._database, addresses, now, now + LEASE_DURATION_S)
+        except StoreUnavailableError as error:
+            self._tasks.record_failure("save_groups", error, ranch_id=ranch.ranch_id)
+        groups.record_leases(addresses, leases)
 
     async def _maintain_groups(self, ranch: LoadedRanch, now: float) -> None:
         groups = ranch.reconciler.groups
@@ -90,7 +101,7 @@ class GroupRunner:
                 await save_regrouping(self._database, ranch.ranch_id, regrouping, now)
                 await self._ranches.start_load(ranch)
             if groups.is_supported:
-                await self._update_sessions(ranch)
+                await self._update_sessions(ranch, now)
         except StoreUnavailableError as error:
             self._tasks.record_failure("save_groups", error, ranch_id=ranch.ranch_id)
         except NetworkServerError as error:
@@ -99,15 +110,29 @@ class GroupRunner:
         finally:
             self._maintained_ranch_ids.remove(ranch.ranch_id)
 
-    async def _update_sessions(self, ranch: LoadedRanch) -> None:
+    async def _update_sessions(self, ranch: LoadedRanch, now: float) -> None:
         roster = ranch.reconciler.groups.roster
-        for state in [state for state in roster.groups.values() if state.needs_session]:
-            await self._multicast.ensure_session(ranch.ranch_id, state.session)
-            state.record_session()
-        while roster.retired_sessions:
-            session = roster.retired_sessions.pop()
-            await self._multicast.delete_session(ranch.ranch_id, session)
-            await delete_retired_group(self._database, session.address)
+        for state in [state for state in roster.groups.values() if state.sessions.needs_update(now)]:
+            sessions = state.sessions
+            previous_periods, periods = sessions.periods, sessions.get_needed_periods(now)
+            for period in sorted(periods):
+                await self._multicast.ensure_session(ranch.ranch_id, sessions.build_session(period))
+            await self._delete_sessions(ranch, sessions, previous_periods - periods)
+            sessions.record_periods(periods)
+            if periods != previous_periods:
+                await save_session_periods(self._database, state.group.address, periods)
+        while roster.retired_groups:
+            state = roster.retired_groups.pop()
+            # A node can have stopped after it created a session, and before it saved that.
+            periods = state.sessions.periods | state.sessions.get_needed_periods(now)
+            await self._delete_sessions(ranch, state.sessions, periods)
+            await delete_retired_group(self._database, state.group.address)
+
+    async def _delete_sessions(
+        self, ranch: LoadedRanch, sessions: GroupSessions, periods: frozenset[int]
+    ) -> None:
+        for period in sorted(periods):
+            await self._multicast.delete_session(ranch.ranch_id, sessions.build_session(period))
 
 
 async def _plan_regrouping(ranch: LoadedRanch, now: float) -> Regrouping | None:

@@ -7,7 +7,7 @@ from operator import attrgetter
 from msgspec import structs
 
 from cuesta.lorawan.events import Reception, Uplink
-from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES, NO_CAPABILITIES, Capabilities
+from cuesta.protocol.capabilities import NO_CAPABILITIES, Capabilities
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import LOW_POWER_REPORT_COUNT, PORT, POWER_REDUCTION_DB, PollHint
 from cuesta.protocol.records import ClaimResult, CollarRecord, Condition, Contact, ReceiptClaim, Rejection
@@ -67,7 +67,6 @@ class CollarState(ObservedCollar, gc=False):
     is_protocol_1: bool = False  # A report has shown this. Without one, the capabilities may only be unknown.
     is_protocol_known: bool = False  # This is set by a whole protocol 1 report, or by a stored contact.
     duration_without_status_s: float = 0.0  # This excludes silence and partial transfers.
-    max_fragment_bytes: int = MAX_DOWNLINK_BYTES  # This is lower if the fragments must fit group frames too.
     is_malformed: bool = False
     status_hash: int = 0  # `UnsavedContacts` detects a change of the status by this value.
     late_since: float = 0.0  # This is the time of the first report that showed a due move as not active.

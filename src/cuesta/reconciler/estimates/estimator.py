@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Sequence, Sized
 from math import inf
+from statistics import fmean
 
 from cuesta.domain.status import SILENCE_S
 from cuesta.reconciler.estimates.model import CellSummary, Estimate, estimate_workloads
@@ -151,16 +152,13 @@ class CompletionEstimator:
         """Describe the responsive collars that unicast serves, and those that group frames serve."""
         unicast_sample = []
         group_sample = []
-        burst_delays_s = []
-        addresses = set()
+        bursts = []
         for delivery in sample:
             if not (pending_count and _is_responsive(delivery, now)):
                 continue
             if next_burst := self._groups.find_next_burst(delivery, now):
-                group, uplink_at = next_burst
                 group_sample.append(delivery)
-                burst_delays_s.append(uplink_at - now)
-                addresses.add(group.address)
+                bursts.append(next_burst)
             else:
                 unicast_sample.append(delivery)
 
@@ -171,8 +169,13 @@ class CompletionEstimator:
         parts = [describe_part(unicast_sample)] if unicast_sample else []
         if group_sample:
             part = describe_part(group_sample)
-            collars_per_frame = part.collar_count / len(addresses)
-            parts.append(part._replace(collars_per_frame=collars_per_frame, burst_delays_s=burst_delays_s))
+            parts.append(
+                part._replace(
+                    fragments_per_collar=fmean(burst.missing_count for burst in bursts),
+                    collars_per_frame=part.collar_count / len({burst.address for burst in bursts}),
+                    burst_delays_s=[burst.uplink_at - now for burst in bursts],
+                )
+            )
         return parts
 
 

@@ -11,10 +11,11 @@ from msgspec import structs
 
 from cuesta.lorawan.regions import RX2_OFFSET_S
 from cuesta.protocol.bursts import CYCLE_MS, MAX_LISTEN_DELAY_MS, ROUND_MS, BurstSchedule
-from cuesta.protocol.group import MAX_MEMBER_COUNT, SEED_BITS, TIME_UNIT_MS
 from cuesta.protocol.slots import SLOT_DURATIONS_MS
+from cuesta.protocol.v3.membership import SEED_BITS, TIME_UNIT_MS
 from cuesta.reconciler.settings import DeliverySettings
 
+MAX_MEMBER_COUNT = 32
 WINDOW_COUNT = 2  # The second window repeats a first fragment through another gateway.
 WINDOW_SPACING_MS = 1200  # The Things Stack needs more than a second between the frames of one session.
 MAX_MEMBERS_PER_SLOT = 3  # Every region has at least three uplink channels.

@@ -1,19 +1,17 @@
 """A ranch's group delivery. It reacts to records and uplinks, and says when it must run again.
 
-The caller provides the time and the I/O. At `wakeup_at` it calls `fill_windows` and `take_maintenance`. A
-maintenance pass saves the result of `plan_regrouping`, and creates and deletes multicast sessions.
+The caller provides the time and the I/O. At `wakeup_at` it calls `take_maintenance`, `fill_windows` and
+`take_lease_requests`. A maintenance pass saves the result of `plan_regrouping`, and creates and deletes multicast sessions.
 """
 
 from collections.abc import Iterator, Mapping
 from math import inf
 from random import Random
+from typing import NamedTuple
 
 from cuesta.lorawan.regions import REGIONS
 from cuesta.protocol.bursts import ROUNDS_PER_CYCLE
-from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES
-from cuesta.protocol.group import Group
-from cuesta.protocol.group_fragment import get_max_unicast_bytes
-from cuesta.protocol.group_records import RanchGroups, Regrouping
+from cuesta.protocol.group_records import RanchGroups, Regrouping, SenderLease
 from cuesta.protocol.report import TransferState
 from cuesta.reconciler.airtime.gateways import GatewayTable
 from cuesta.reconciler.collars.state import CollarState
@@ -22,6 +20,7 @@ from cuesta.reconciler.groups.coverage import GroupLinks
 from cuesta.reconciler.groups.demand import GroupDemand
 from cuesta.reconciler.groups.enrollment import Enrollment
 from cuesta.reconciler.groups.formation import Formation
+from cuesta.reconciler.groups.messages import can_share_body, estimate_fragment_count
 from cuesta.reconciler.groups.roster import CYCLE_S, GroupState, Roster
 from cuesta.reconciler.groups.sender import GroupSender
 from cuesta.reconciler.groups.trials import Trials
@@ -37,6 +36,12 @@ _RETRY_INTERVAL_S = 120.0
 # A member leaves after this time without coverage, because unicast is slower for collars in bursts.
 _MAX_UNCOVERED_S = 1800.0
 _MAX_CHANGED_GROUP_COUNT = 32  # An edit of more groups takes several calls, so that webhooks run in between.
+
+
+class BurstForecast(NamedTuple):
+    address: int  # The address of the group that will serve a delivery.
+    uplink_at: float  # The time of the member's next uplink.
+    missing_count: int
 
 
 class GroupCoordinator:
@@ -87,13 +92,12 @@ class GroupCoordinator:
         self._formation.queue_address = queue_address
         if now >= self._formation_at and self._maintenance_at == inf:
             self._request_maintenance(now)
-        collar.max_fragment_bytes = MAX_DOWNLINK_BYTES
         if member := self.roster.find_joined_member(collar):
             self._trials.apply_report(member, collar, now)
-            if member.has_heard_group(collar):
-                collar.max_fragment_bytes = get_max_unicast_bytes(member.membership.group)
-            else:
+            if not member.has_heard_group(collar):
                 self._start_sender(self.roster.get_state(member), now)
+            elif collar.group_progress and not collar.group_progress.missing_count:
+                self.roster.get_state(member).may_have_forger = True
         return self._select_setup(collar, now)
 
     def record_setup(self, dev_eui: str, now: float) -> None:
@@ -105,36 +109,54 @@ class GroupCoordinator:
         sender = self._start_sender(self.roster.get_state(member), now) if member else None
         if not (member and sender and (transfer := sender.demand.find_transfer(member, now))):
             return False
-        transfer.apply_report()
+        is_taken = sender.take_transfer(transfer, now)
         self._backlog.update_gateway_totals(
             delivery, len(delivery.list_missing_fragments(delivery.plan.transfer))
         )
-        return not transfer.needs_unicast and sender.reserve_next_window(delivery.collar, now)
+        return is_taken
 
-    def find_next_burst(self, delivery: Delivery, now: float) -> tuple[Group, float] | None:
-        """Return the group that will serve `delivery`, and the time of the member's next uplink."""
+    def find_next_burst(self, delivery: Delivery, now: float) -> BurstForecast | None:
+        """Return None unless group frames will serve `delivery`."""
         collar = delivery.collar
         member = self.roster.find_joined_member(collar)
         if not (
-            member and member.has_heard_group(collar) and delivery.carries_moves and self._is_enabled(now)
+            member and member.has_heard_group(collar) and can_share_body(delivery) and self._is_enabled(now)
         ):
             return None
-        round_step = 1 if collar.progress.state is TransferState.RECEIVING else ROUNDS_PER_CYCLE
+        progress = collar.group_progress
+        round_step = 1 if progress or collar.progress.state is TransferState.RECEIVING else ROUNDS_PER_CYCLE
         burst = member.membership.plan_burst(round(1000 * now), round_step)
-        return member.membership.group, burst.uplink_at_ms / 1000
+        state = self.roster.get_state(member)
+        missing_count = estimate_fragment_count(delivery.body_plan, len(state.members))
+        if progress and self._backlog.by_collar.get(member.dev_eui) is delivery:
+            missing_count = progress.missing_count or missing_count
+        return BurstForecast(state.group.address, burst.uplink_at_ms / 1000, missing_count)
 
-    def fill_windows(self, sender_index: int, now: float) -> None:
-        """Decide the frames that are due. `sender_index` selects this node's frame counters."""
+    def fill_windows(self, now: float) -> None:
+        """Decide the frames that are due."""
         self._frames.record_results(now)
         for state in self._pop_changed_groups():
             if sender := self._start_sender(state, now):
                 sender.reserve_rounds(now)
         for sender in list(self._senders.values()):
             if sender.decision_at <= now:
-                self._fill_window(sender, sender_index, now)
-        self.wakeup_at = min([self._maintenance_at, *(each.decision_at for each in self._senders.values())])
+                self._fill_window(sender, now)
+        self.wakeup_at = min(
+            [self._maintenance_at, *(sender.decision_at for sender in self._senders.values())]
+        )
         if self._changed_addresses:
             self.wakeup_at = 0.0
+
+    def take_lease_requests(self, now: float) -> list[int]:
+        """List the addresses of the groups that need a sender lease. Pass the result to `record_leases`."""
+        states = [state for state in self._senders if state.sessions.needs_lease(now)]
+        for state in states:
+            state.sessions.record_lease_request(now)
+        return [state.group.address for state in states]
+
+    def record_leases(self, addresses: list[int], leases: Mapping[int, SenderLease]) -> None:
+        for address in self.roster.groups.keys() & addresses:
+            self.roster.groups[address].sessions.record_lease(leases.get(address))
 
     def take_maintenance(self, now: float) -> bool:
         """Return whether a maintenance pass is due. Call before `fill_windows`."""
@@ -174,46 +196,43 @@ class GroupCoordinator:
         self._changed_addresses.difference_update(addresses)
         return [self.roster.groups[address] for address in addresses if address in self.roster.groups]
 
-    def _fill_window(self, sender: GroupSender, sender_index: int, now: float) -> None:
+    def _fill_window(self, sender: GroupSender, now: float) -> None:
         is_needed = False  # A sender that raises an exception is removed, because it may lack a next window.
         try:
-            if self.roster.is_key_trusted(sender.state):
-                sender.fill_window(sender_index, now)
-                if sender.state.needs_session:
-                    self._request_maintenance(self._session_retry_at)
-                is_needed = not sender.is_finished
+            sender.fill_window(now)
+            if not (sender.state.sessions.is_verified and sender.state.sessions.has_session(now)):
+                self._request_maintenance(self._session_retry_at)
+            is_needed = not sender.is_finished
         finally:
             if not is_needed:
                 self._senders.pop(sender.state).release_reservations()
 
     def _start_sender(self, state: GroupState, now: float) -> GroupSender | None:
-        if state not in self._senders and self._is_enabled(now) and self.roster.is_key_trusted(state):
-            demand = GroupDemand(state, self._backlog.by_collar)
-            self._senders[state] = GroupSender(state, self.roster, demand, self._frames, self._links, now)
-            self.wakeup_at = min(self.wakeup_at, self._senders[state].decision_at)
+        if state not in self._senders and self._is_enabled(now):
+            demand = GroupDemand(state, self.roster, self._backlog.by_collar)
+            sender = self._senders[state] = GroupSender(
+                state, self.roster, demand, self._frames, self._links, now
+            )
+            self.wakeup_at = (
+                0.0 if state.sessions.needs_lease(now) else min(self.wakeup_at, sender.decision_at)
+            )
         return self._senders.get(state)
 
     def _select_setup(self, collar: CollarState, now: float) -> bytes | None:
+        is_enabled = self._is_enabled(now) and collar.is_protocol_3
         member = self.roster.members.get(collar.record.dev_eui)
-        if member:
-            is_covered = self._links.is_covered(collar, now)
-            member.uncovered_since = inf if is_covered else min(member.uncovered_since, now)
-        if (
-            self._is_enabled(now)
-            and member
-            and member.suspended_until <= now < member.uncovered_since + _MAX_UNCOVERED_S
-        ):
-            state = self.roster.get_state(member)
-            if state.has_session or member.has_joined(collar):
-                setup = self._enrollment.build_setup(collar, member.membership, now)
-                return setup if setup and self.roster.is_key_trusted(state) else None
-            state.needs_session = True
-            self._request_maintenance(self._session_retry_at)
-            if now >= self._session_retry_at or self.roster.find_joined_member(collar):
-                return None
-            # The network refuses the new session, and the collar must not keep a retired key meanwhile.
+        if member is None:
+            if is_enabled and self._formation.can_join(collar, now):
+                self._formation_at = min(self._formation_at, now + _FORMATION_DELAY_S)
+            # A retired group is left at once, because each change of owner postpones the next one.
             return self._enrollment.build_setup(collar, None, now)
-        if self._is_enabled(now) and not member and self._formation.can_join(collar, now):
-            self._formation_at = min(self._formation_at, now + _FORMATION_DELAY_S)
-        # A retired key is deleted at once, because each change of owner postpones the next group.
+        is_covered = self._links.is_covered(collar, now)
+        member.uncovered_since = inf if is_covered else min(member.uncovered_since, now)
+        if not (is_enabled and member.suspended_until <= now < member.uncovered_since + _MAX_UNCOVERED_S):
+            return self._enrollment.build_setup(collar, None, now)
+        if self.roster.get_state(member).sessions.has_session(now):
+            return self._enrollment.build_setup(collar, member.membership, now)
+        self._request_maintenance(self._session_retry_at)
+        if now >= self._session_retry_at or self.roster.find_joined_member(collar):
+            return None
         return self._enrollment.build_setup(collar, None, now)

@@ -3,89 +3,162 @@
 A member listens whether or not its uplink was heard, so an unheard one counts with a probability.
 """
 
+from collections import defaultdict
 from collections.abc import Mapping
+from functools import cache
+from itertools import islice
 
 from msgspec import Struct
 
+from cuesta.delivery_states import WaitingReason
 from cuesta.protocol.bursts import ROUNDS_PER_CYCLE
-from cuesta.protocol.fragment import TransferPlan
-from cuesta.protocol.group_fragment import fits_group_frame
-from cuesta.protocol.report import TransferState
-from cuesta.reconciler.groups.member_transfer import MemberTransfer
-from cuesta.reconciler.groups.roster import CYCLE_S, GroupState, Member
+from cuesta.reconciler.groups.member_transfer import MAX_MISS_COUNT, MemberTransfer
+from cuesta.reconciler.groups.messages import (
+    GroupMessages,
+    OutgoingMessage,
+    can_share_body,
+    estimate_fragment_count,
+)
+from cuesta.reconciler.groups.roster import CYCLE_S, GroupState, Member, Roster
 from cuesta.reconciler.transfers.delivery import Delivery
 
-# This is the probability that a member which was not heard in a burst listens and lacks a fragment.
+# Each burst in which a member was not heard multiplies the probability that it listens by this factor.
 UNHEARD_WEIGHT = 0.7
-MAX_UNHEARD_ROUND_COUNT = 3  # After this many, a member is assumed to be idle again.
+UNICAST_LOSS = 0.15  # The probability that a member whose uplink got an answer still opens the group windows.
+MISS_WEIGHT = 0.5  # Each miss beyond MAX_MISS_COUNT multiplies the value of a frame by this factor.
+MAX_PROMPT_COUNT = 2
+MAX_UNICAST_MEMBER_COUNT = 2  # For so few members, unicast is both shorter and cheaper.
 _MAX_SILENCE_S = 12 * CYCLE_S
 _TIMESTAMP_TOLERANCE_S = 5.0
 
 
 class Need(Struct, gc=False):
-    """Any one of `fragment_indices` would advance a member in the next window."""
+    """A frame of `message` in the next window would advance a member."""
 
-    member: Member
     transfer: MemberTransfer
-    plan: TransferPlan
-    fragment_indices: tuple[int, ...]
+    message: OutgoingMessage
     probability: float
-    is_idle: bool  # Without a fragment now, the member does not listen again until the next cycle.
+    is_idle: bool  # Without a frame now, the member does not listen again until the next cycle.
+    needs_data: bool = True  # Otherwise it has probably finished, and its receipt was lost.
 
 
 class GroupDemand:
-    def __init__(self, state: GroupState, deliveries: Mapping[str, Delivery]) -> None:
+    def __init__(self, state: GroupState, roster: Roster, deliveries: Mapping[str, Delivery]) -> None:
         self._state = state
         self._deliveries = deliveries
+        self._messages = GroupMessages(state, roster, deliveries)
+        self._transfers: dict[str, MemberTransfer] = {}  # The key is the DevEUI.
 
     def find_transfer(self, member: Member, now: float) -> MemberTransfer | None:
         """Return None unless group frames can carry the member's delivery."""
         delivery = self._deliveries.get(member.dev_eui)
-        if delivery is None:
-            member.transfer = None
-            return None
-        collar = delivery.collar
         if not (
-            member.has_heard_group(collar)
-            and now - collar.uplink_at < _MAX_SILENCE_S
-            and collar.uplink_at >= delivery.retry_at  # As in unicast, a backoff ends only at an uplink.
-            and collar.progress.state is not TransferState.CHECKSUM_FAILED
-            and delivery.carries_moves
-            and fits_group_frame(self._state.group, delivery.plan)
+            delivery
+            and member.has_heard_group(delivery.collar)
+            and now - delivery.collar.uplink_at < _MAX_SILENCE_S
+            and can_share_body(delivery)
         ):
             return None
-        transfer = member.transfer
+        transfer = self._transfers.get(member.dev_eui)
         if transfer is None or transfer.delivery is not delivery:
-            last_named_round = transfer.last_named_round if transfer else 0
-            transfer = MemberTransfer(delivery, last_named_round=last_named_round)
-            member.transfer = transfer
+            transfer = self._transfers[member.dev_eui] = MemberTransfer(member, delivery)
         return transfer
 
-    def list_transfers(self, now: float) -> list[tuple[Member, MemberTransfer]]:
-        return [(member, each) for member in self._state.members if (each := self.find_transfer(member, now))]
+    def list_transfers(self, now: float) -> list[MemberTransfer]:
+        return [transfer for member in self._state.members if (transfer := self.find_transfer(member, now))]
+
+    def apply_report(self, transfer: MemberTransfer, round_index: int) -> None:
+        progress, plan = transfer.collar.group_progress, transfer.delivery.body_plan
+        transfer.apply_report(
+            progress and self._messages.find_message(progress.message_id, plan, round_index)
+        )
+        self._state.may_have_forger |= transfer.has_foreign_frames
+
+    def prefers_unicast(self, transfer: MemberTransfer) -> bool:
+        """Return whether few members await the version, and unicast needs no more rounds than their message."""
+        if transfer.held_count and not transfer.delivery.has_group_body:
+            return False
+        version = transfer.delivery.assignment.version
+        deliveries = (self._deliveries.get(member.dev_eui) for member in self._state.members)
+        waiting = (delivery for delivery in deliveries if delivery and delivery.assignment.version == version)
+        return next(islice(waiting, MAX_UNICAST_MEMBER_COUNT, None), None) is None
+
+    def count_missing_fragments(self, transfer: MemberTransfer) -> int:
+        """Return how many rounds the member needs, if it takes all frames that were sent since its report."""
+        if transfer.message and (transfer.held_count or transfer.sent_rounds):
+            return transfer.message.divided.fragment_count - transfer.held_count - len(transfer.sent_rounds)
+        return estimate_fragment_count(transfer.delivery.body_plan, len(self._state.members))
 
     def list_needs(self, round_index: int, now: float) -> list[Need]:
-        """Call after the burst of `round_index`."""
-        needs = (
-            self._find_need(member, transfer, round_index) for member, transfer in self.list_transfers(now)
-        )
-        return [need for need in needs if need]
+        """Call once, after the burst of `round_index`."""
+        listeners = [
+            (transfer, probability)
+            for transfer in self.list_transfers(now)
+            if not transfer.has_failed and (probability := self._predict_listening(transfer, round_index))
+        ]
+        self._select_messages([transfer for transfer, _ in listeners], round_index)
+        needs = []
+        for transfer, probability in listeners:
+            if transfer.message:
+                needs_data = self.count_missing_fragments(transfer) > 0
+                is_idle = not (needs_data and (transfer.is_polling or transfer.sent_rounds))
+                probability *= MISS_WEIGHT ** max(transfer.miss_count - MAX_MISS_COUNT, 0)
+                needs.append(Need(transfer, transfer.message, probability, is_idle, needs_data))
+        return needs
 
-    def _find_need(self, member: Member, transfer: MemberTransfer, round_index: int) -> Need | None:
-        collar, plan = transfer.delivery.collar, transfer.delivery.plan
-        missing_indices = transfer.delivery.list_missing_fragments(plan.transfer)
-        is_polling = collar.progress.state is TransferState.RECEIVING
-        heard_before_ms = round(1000 * (collar.uplink_at + _TIMESTAMP_TOLERANCE_S))
-        heard_round = self._state.group.schedule.find_next_round(heard_before_ms) - 1
-        if heard_round >= round_index:
-            return Need(member, transfer, plan, missing_indices, 1.0, is_idle=not is_polling)
-        unsent_indices = tuple(index for index in missing_indices if not transfer.sent_bitmap >> index & 1)
-        idle_round = round_index - round_index % ROUNDS_PER_CYCLE
-        if round_index == idle_round:
-            return Need(
-                member, transfer, plan, unsent_indices or missing_indices, UNHEARD_WEIGHT, not is_polling
+    def filter_needs(self, needs: list[Need], now: float) -> list[Need]:
+        """Omit the needs whose delivery or message an edit has superseded since the burst."""
+        is_current = cache(self._messages.is_current)
+        return [
+            need
+            for need in needs
+            if self.find_transfer(need.transfer.member, now) is need.transfer and is_current(need.message)
+        ]
+
+    def _predict_listening(self, transfer: MemberTransfer, round_index: int) -> float:
+        """Return the probability that the member opens the round's windows, and count an unheard burst."""
+        heard_before_ms = round(1000 * (transfer.collar.uplink_at + _TIMESTAMP_TOLERANCE_S))
+        if self._state.group.schedule.find_next_round(heard_before_ms) > round_index:
+            return UNICAST_LOSS if transfer.delivery.waiting_reason is WaitingReason.DOWNLINK_QUEUED else 1.0
+        has_recent_frame = round_index - 1 in transfer.sent_rounds
+        if round_index % ROUNDS_PER_CYCLE == 0:
+            if not has_recent_frame:  # A member with a part of a message would have been heard by now.
+                transfer.sent_rounds, transfer.unheard_count = frozenset(), min(transfer.unheard_count, 1)
+        elif not (has_recent_frame or transfer.is_polling) or (
+            self.count_missing_fragments(transfer) <= -MAX_PROMPT_COUNT
+        ):
+            return 0.0
+        transfer.unheard_count += 1
+        return UNHEARD_WEIGHT**transfer.unheard_count
+
+    def _select_messages(self, transfers: list[MemberTransfer], round_index: int) -> None:
+        """A member continues its message. The others join one that is in progress, or get a new one."""
+        is_current = cache(self._messages.is_current)
+        started: dict[OutgoingMessage, None] = {}
+        unstarted = []
+        for transfer in transfers:
+            if (
+                transfer.message
+                and (transfer.held_count or transfer.sent_rounds)
+                and is_current(transfer.message)
+            ):
+                started[transfer.message] = None
+            else:
+                unstarted.append(transfer)
+        by_body = defaultdict(list)
+        for transfer in unstarted:
+            plan = transfer.delivery.body_plan
+            suitable = (
+                message
+                for message in started
+                if message.member_bitmap & transfer.member.bit and message.content == plan.content
             )
-        is_polling |= transfer.last_named_round == round_index - 1
-        if is_polling and round_index - max(heard_round, idle_round) <= MAX_UNHEARD_ROUND_COUNT:
-            return Need(member, transfer, plan, unsent_indices, UNHEARD_WEIGHT, is_idle=False)
-        return None
+            transfer.select_message(next(suitable, None))
+            if transfer.message is None:
+                by_body[plan.encoded, plan.content].append(transfer)
+        for sharing in by_body.values():
+            listeners = [(transfer.member, transfer.collar) for transfer in sharing]
+            if message := self._messages.create_message(sharing[0].delivery.body_plan, listeners):
+                message.first_round = round_index
+                for transfer in sharing:
+                    transfer.select_message(message if message.member_bitmap & transfer.member.bit else None)

@@ -2,7 +2,9 @@
 
 from msgspec import Struct
 
-from cuesta.protocol.group import Membership, build_setup_payload
+from cuesta.protocol.group import build_setup_payload
+from cuesta.protocol.v3.commands import SetMembership, build_command_payload
+from cuesta.protocol.v3.membership import Membership
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.groups.roster import CYCLE_S
 
@@ -30,9 +32,12 @@ class Enrollment:
         attempts = self._attempts.get(dev_eui)
         if attempts is None or attempts.membership != membership:
             attempts = self._attempts[dev_eui] = _Attempts(membership)
-        return (
-            build_setup_payload(collar.record.key, dev_eui, membership) if now >= attempts.retry_at else None
-        )
+        if now < attempts.retry_at:
+            return None
+        if not collar.is_protocol_3:  # Its group has a shared key.
+            return build_setup_payload(collar.record.key, dev_eui, None)
+        counter = collar.take_command_counter(now)
+        return build_command_payload(collar.record.key, dev_eui, counter, SetMembership(membership))
 
     def record_attempt(self, dev_eui: str, now: float) -> None:
         attempts = self._attempts[dev_eui]

@@ -7,16 +7,10 @@ from math import ceil
 from random import Random
 from typing import TypeVar
 
-from cuesta.protocol.fence import MAX_VERSION
-from cuesta.protocol.group import LABEL_BITS, Group
-from cuesta.protocol.group_records import (
-    GROUP_VERSION_HEADROOM,
-    GroupRecord,
-    Regrouping,
-    compute_member_key_digest,
-)
+from cuesta.protocol.group_records import GroupRecord, Regrouping, compute_key_digest
 from cuesta.protocol.slots import SLOT_DURATIONS_MS
 from cuesta.protocol.tags import KEY_BYTES
+from cuesta.protocol.v3.membership import LABEL_BITS, Group
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.groups.burst_layout import BurstLayout
 from cuesta.reconciler.groups.coverage import GroupLinks
@@ -27,7 +21,6 @@ WINDOW_TOLERANCE_MS = 20
 
 _MAX_NEW_GROUP_COUNT = 16  # This applies to one regrouping.
 _MAX_BATCH_COLLAR_COUNT = 1024  # This bounds the duration of one step.
-_MIN_VERSION_HEADROOM = 1000
 # Replacing a group costs a downlink per member. A group that still works is kept for at least this time.
 _MIN_LIFETIME_S = 6 * 3600.0
 # This fraction of the members must still share a herd, a gateway and a slot length.
@@ -51,7 +44,7 @@ class Formation:
 
     def can_join(self, collar: CollarState, now: float) -> bool:
         return bool(
-            collar.capabilities.groups
+            collar.capabilities.has_signed_groups
             and collar.record.herd_id
             and collar.has_reliable_clock
             and collar.spreading_factor in SLOT_DURATIONS_MS
@@ -76,16 +69,28 @@ class Formation:
             new_records = yield from self._form_groups(kept_records, now, random)
         if not (retired_addresses or new_records):
             return None
-        return Regrouping(frozenset(self._roster.groups), frozenset(retired_addresses), tuple(new_records))
+        return Regrouping(self._roster.count_members(), frozenset(retired_addresses), tuple(new_records))
 
-    def _list_collars(self, record: GroupRecord) -> list[CollarState]:
-        """List the members that are still in one of the ranch's herds."""
+    def _iterate_collars(self, record: GroupRecord) -> Iterator[CollarState]:
+        """Yield the members that are still in one of the ranch's herds."""
         collars = map(self._roster.collars.get, record.dev_euis)
-        return [collar for collar in collars if collar and collar.record.herd_id]
+        return (collar for collar in collars if collar and collar.record.herd_id)
 
     def _is_usable(self, state: GroupState) -> bool:
         channel = self._window.frequency_hz, self._window.data_rate
-        return state.session.channel == channel and self._roster.is_key_trusted(state)
+        return state.sessions.channel == channel
+
+    def _has_disclosed_key(self, state: GroupState) -> bool:
+        """A member that needed a new key, or that has left while frames are forged, can be in a thief's hands.
+
+        A group key authorizes no fence, so the group stays in service until it has been replaced.
+        """
+        members = list(self._roster.iterate_collars(state))
+        digests = state.record.key_digests
+        return (state.may_have_forger and len(members) < len(state.members)) or any(
+            compute_key_digest(collar.record.key) != digests[member.membership.member_index]
+            for member, collar in members
+        )
 
     def _is_abandoned(self, state: GroupState) -> bool:
         return self._roster.is_replaced(state) and not any(
@@ -94,15 +99,16 @@ class Formation:
 
     def _list_outgrown(self, states: list[GroupState], now: float) -> _Steps[list[GroupState]]:
         """List the groups to replace. Each stays in use until its members have joined their new groups."""
-        needed_version = min(self._roster.last_version + _MIN_VERSION_HEADROOM, MAX_VERSION)
         outgrown = []
         small_by_herd = defaultdict(list)
         for state in states:
             yield
-            collars = self._list_collars(state.record)
+            collars = list(self._iterate_collars(state.record))
+            if not collars:
+                continue
             min_count = _MIN_FITTING_FRACTION * len(collars)
             [(herd_id, herd_count)] = Counter(collar.record.herd_id for collar in collars).most_common(1)
-            if herd_count < min_count or state.group.max_version < needed_version:
+            if herd_count < min_count or self._has_disclosed_key(state):
                 outgrown.append(state)
             elif now - state.record.created_at < _MIN_LIFETIME_S:
                 continue
@@ -148,7 +154,7 @@ class Formation:
                 record = GroupRecord(
                     group=self._create_group(collars, spreading_factor, other_records, gateway_ids, random),
                     dev_euis=tuple(collar.record.dev_eui for collar in collars),
-                    member_key_digest=compute_member_key_digest(collar.record.key for collar in collars),
+                    key_digests=tuple(compute_key_digest(collar.record.key) for collar in collars),
                     queue_address=self.queue_address,
                     created_at=now,
                 )
@@ -210,7 +216,7 @@ class Formation:
         herd_id = collars[0].record.herd_id
         neighbour_schedules, herd_schedules = [], []
         for record in other_records:
-            other_herd_id = self._roster.collars[record.dev_euis[0]].record.herd_id
+            other_herd_id = next((collar.record.herd_id for collar in self._iterate_collars(record)), "")
             if not gateway_ids[herd_id].isdisjoint(gateway_ids[other_herd_id]):
                 neighbour_schedules.append(record.group.schedule)
             if other_herd_id == herd_id:
@@ -221,8 +227,6 @@ class Formation:
             label=self._choose_label(collars, random),
             address=random.getrandbits(32),
             key=random.randbytes(KEY_BYTES),
-            max_version=min(self._roster.last_version + GROUP_VERSION_HEADROOM, MAX_VERSION),
-            member_count=len(collars),
             schedule=schedule,
             frequency_hz=self._window.frequency_hz,
             spreading_factor=self._window.data_rate.spreading_factor,

@@ -1,41 +1,44 @@
-"""Chooses the fragment for a group window, and ranks the gateways that could send it."""
+"""Chooses the payload for a group window, and ranks the gateways that could send it."""
 
 from collections import defaultdict
-from collections.abc import Hashable, Sequence
-from functools import lru_cache
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from cuesta.protocol.bursts import ROUND_MS
-from cuesta.protocol.fragment import TransferPlan
-from cuesta.protocol.tags import KEY_BYTES
+from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PollHint
+from cuesta.protocol.v3.group_frames import FRAGMENT_INDEX_COUNT, build_prompt_payload
 from cuesta.reconciler.groups.coverage import Coverage
 from cuesta.reconciler.groups.demand import Need
+from cuesta.reconciler.groups.messages import OutgoingMessage
 from cuesta.reconciler.groups.roster import CYCLE_S
 
-TYPICAL_LOSS = 0.1  # This is the share of frames that are lost although their signal is strong enough.
-# This is the share of frames that are lost on a link that has just lost one. It is higher because loss comes
-# in bursts.
+TYPICAL_LOSS = 0.1  # The share of frames that are lost although their signal is strong enough.
+# The share of frames that are lost on a link that has just lost one. It is higher because loss comes in bursts.
 REPEATED_LOSS = 0.4
+LOST_RECEIPT_S = 180.0  # A receipt that is not repeated waits about this long for the next idle report.
 
 
-class FragmentChoice(NamedTuple):
-    fragment_index: int
-    needs: list[Need]  # These needs share one body.
+class FrameChoice(NamedTuple):
+    payload: bytes
+    needs: list[Need]
 
 
-def choose_fragment(needs: Sequence[Need]) -> FragmentChoice | None:
-    """Return the fragment that saves the members the most time."""
-    by_fragment: dict[tuple[Hashable, int], list[Need]] = defaultdict(list)
+def choose_frame(needs: Sequence[Need], round_index: int, hint: PollHint) -> FrameChoice | None:
+    """Return the frame that saves the members the most time."""
+    by_message: dict[OutgoingMessage, list[Need]] = defaultdict(list)
     for need in needs:
-        for index in need.fragment_indices:
-            by_fragment[_identify_content(need.plan, index), index].append(need)
-    choices = (FragmentChoice(index, sharing) for (_, index), sharing in by_fragment.items())
+        by_message[need.message].append(need)
+    choices = (
+        choice
+        for message, sharing in by_message.items()
+        for choice in _iterate_choices(message, sharing, round_index, hint)
+    )
     return max(choices, key=lambda choice: sum(map(_get_stake_s, choice.needs)), default=None)
 
 
 def predict_arrival(coverage: Coverage, need: Need, gateway_id: str) -> float:
     loss = REPEATED_LOSS if gateway_id in need.transfer.tried_gateway_ids else TYPICAL_LOSS
-    return (1 - loss) * coverage.predict_success(need.transfer.delivery.collar, gateway_id)
+    return (1 - loss) * coverage.predict_success(need.transfer.collar, gateway_id)
 
 
 def predict_gain_s(coverage: Coverage, needs: Sequence[Need], gateway_id: str) -> float:
@@ -43,11 +46,29 @@ def predict_gain_s(coverage: Coverage, needs: Sequence[Need], gateway_id: str) -
     return sum(_get_stake_s(need) * predict_arrival(coverage, need, gateway_id) for need in needs)
 
 
-@lru_cache(4096)
-def _identify_content(plan: TransferPlan, fragment_index: int) -> Hashable:
-    """Equal bodies can imply different predecessors. Their checksums then differ, under any key."""
-    return plan.transfer, plan.encoded, plan.build_data(bytes(KEY_BYTES), "0" * 16, fragment_index)
+def _iterate_choices(
+    message: OutgoingMessage, needs: list[Need], round_index: int, hint: PollHint
+) -> Iterator[FrameChoice]:
+    """An addressed fragment also prompts the members that have finished. Without room, a prompt is separate."""
+    data_needs = [need for need in needs if need.needs_data]
+    prompt_needs = [need for need in needs if not need.needs_data]
+    fragment_index = (round_index - message.first_round) % FRAGMENT_INDEX_COUNT
+    if prompt_needs or message.needs_address:
+        payload = message.divided.build_payload(fragment_index, hint, _build_bitmap(needs))
+        if len(payload) <= MAX_FRAGMENT_BYTES:
+            yield FrameChoice(payload, needs)
+            return
+    if data_needs:
+        yield FrameChoice(message.divided.build_payload(fragment_index, hint), data_needs)
+    if prompt_needs:
+        payload = build_prompt_payload(message.divided.message_id, _build_bitmap(prompt_needs), hint)
+        yield FrameChoice(payload, prompt_needs)
+
+
+def _build_bitmap(needs: Sequence[Need]) -> int:
+    return sum(need.transfer.member.bit for need in needs)
 
 
 def _get_stake_s(need: Need) -> float:
-    return need.probability * (CYCLE_S if need.is_idle else ROUND_MS / 1000)
+    idle_s = CYCLE_S if need.needs_data else LOST_RECEIPT_S
+    return need.probability * (idle_s if need.is_idle else ROUND_MS / 1000)

@@ -2,33 +2,73 @@
 
 from msgspec import Struct
 
-from cuesta.protocol.report import TransferSection
+from cuesta.protocol.report import TransferState
+from cuesta.reconciler.collars.state import CollarState
+from cuesta.reconciler.groups.messages import OutgoingMessage
+from cuesta.reconciler.groups.roster import Member
 from cuesta.reconciler.transfers.delivery import Delivery
 
-# Unicast takes over after this many reports without progress, so no fault of a group can stop a delivery.
-_MAX_MISS_COUNT = 2
+# Unicast takes over after this many misses, so no fault of a group can stop a delivery.
+MAX_MISS_COUNT = 2
 
 
 class MemberTransfer(Struct, gc=False):
+    member: Member
     delivery: Delivery
-    # This is the progress section of the member's latest report during this delivery.
-    progress: TransferSection | None = None
-    sent_bitmap: int = 0  # These fragments have named the member since its latest report.
-    last_named_round: int = 0
-    # These gateways have sent a frame since the last progress.
-    tried_gateway_ids: frozenset[str] = frozenset()
-    miss_count: int = 0  # This counts the consecutive reports that showed no progress, whatever was sent.
+    message: OutgoingMessage | None = None
+    held_count: int = 0  # The latest report showed this many fragments of `message`.
+    sent_rounds: frozenset[int] = frozenset()  # These rounds have had a frame for the member since then.
+    unheard_count: int = 0  # The member was expected in this many bursts since then.
+    tried_gateway_ids: frozenset[str] = frozenset()  # They have sent a frame since the last progress.
+    # The consecutive reports that showed no progress, whatever was sent, and the frames refused meanwhile.
+    miss_count: int = 0
+    has_reported: bool = False
+    has_foreign_frames: bool = False  # The member has collected a message that no node seems to have sent.
+    has_failed: bool = False  # A message or a unicast body has failed, so only a whole unicast body will do.
+
+    @property
+    def collar(self) -> CollarState:
+        return self.delivery.collar
+
+    @property
+    def is_polling(self) -> bool:
+        """Return whether the latest report has shown a partial transfer of either kind."""
+        return bool(self.collar.group_progress) or self.collar.progress.state is TransferState.RECEIVING
 
     @property
     def needs_unicast(self) -> bool:
-        return self.miss_count >= _MAX_MISS_COUNT
+        has_unicast_part = self.collar.progress.state is TransferState.RECEIVING
+        return (
+            self.miss_count >= MAX_MISS_COUNT
+            or self.has_foreign_frames
+            or self.has_failed
+            or has_unicast_part
+        )
 
-    def apply_report(self) -> None:
-        progress = self.delivery.collar.progress
-        if progress == self.progress:
-            self.miss_count += 1
+    def select_message(self, message: OutgoingMessage | None) -> None:
+        if message is not self.message:
+            self.message, self.held_count, self.sent_rounds = message, 0, frozenset()
+
+    def apply_report(self, reported_message: OutgoingMessage | None) -> None:
+        """`reported_message` is the one that the report's group progress names, if it is known."""
+        progress, plan = self.collar.group_progress, self.delivery.body_plan
+        is_own = reported_message is not None and reported_message.content == plan.content
+        held_count = 0
+        if progress and not reported_message:
+            self.has_foreign_frames = True
+        elif progress and reported_message and is_own and reported_message.member_bitmap & self.member.bit:
+            self.select_message(reported_message)
+            if progress.missing_count:
+                held_count = reported_message.divided.fragment_count - progress.missing_count
+            else:
+                self.has_failed = True
+        self.has_failed |= self.delivery.has_failed
+        if held_count > self.held_count:
+            self.miss_count, self.tried_gateway_ids = 0, frozenset()
         else:
-            self.miss_count = 0
-            self.tried_gateway_ids = frozenset()
-        self.progress = progress
-        self.sent_bitmap = 0
+            self.miss_count += self.has_reported
+        self.held_count, self.sent_rounds, self.unheard_count = held_count, frozenset(), 0
+        self.has_reported = True
+        self.delivery.has_group_body = bool(
+            progress and progress.has_body and held_count and not self.has_failed
+        )

@@ -12,14 +12,14 @@ from typing import NamedTuple
 from cuesta.lorawan.multicast import MIN_LEAD_TIME_S, MulticastFrame
 from cuesta.protocol.bursts import ROUNDS_PER_CYCLE, GroupWindow
 from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PORT, PollHint
-from cuesta.protocol.group_fragment import TEST_FRAME_PAYLOAD, build_group_payload
-from cuesta.protocol.report import TransferState
+from cuesta.protocol.v3.group_frames import TEST_FRAME_PAYLOAD
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.group_frames import GroupFrames
 from cuesta.reconciler.downlinks.machine import Downlink
 from cuesta.reconciler.groups.coverage import MIN_COVERED_SUCCESS, Coverage, GroupLinks
 from cuesta.reconciler.groups.demand import GroupDemand, Need
-from cuesta.reconciler.groups.frame_choice import choose_fragment, predict_arrival, predict_gain_s
+from cuesta.reconciler.groups.frame_choice import choose_frame, predict_arrival, predict_gain_s
+from cuesta.reconciler.groups.member_transfer import MemberTransfer
 from cuesta.reconciler.groups.roster import GroupState, Member, Roster
 
 MIN_GAIN_S = 10.0  # A frame must be expected to save this much waiting.
@@ -32,9 +32,8 @@ _MAX_BURST_AGE_S = 20.0
 class _SentFrame(NamedTuple):
     downlink: Downlink
     tested: list[tuple[Member, CollarState]]
-    # These are the needs that the frame serves, each with its probability before the frame.
-    needs: Sequence[tuple[Need, float]] = ()
-    fragment_index: int = 0
+    # The needs that the frame serves, each with its probability and its sent rounds before the frame.
+    needs: Sequence[tuple[Need, float, frozenset[int]]] = ()
 
 
 class GroupSender:
@@ -69,10 +68,19 @@ class GroupSender:
     def decision_at(self) -> float:
         return self._windows[0].start_ms / 1000 - DECISION_LEAD_S
 
-    def reserve_next_window(self, collar: CollarState, now: float) -> bool:
+    def take_transfer(self, transfer: MemberTransfer, now: float) -> bool:
+        """Apply the member's new report. Return whether a group frame will answer it, so that unicast need not."""
+        self.demand.apply_report(transfer, self._round_index)
+        if transfer.needs_unicast or self.demand.prefers_unicast(transfer):
+            return False
+        return self._reserve_next_window(transfer.collar, now)
+
+    def _reserve_next_window(self, collar: CollarState, now: float) -> bool:
         """Return whether a gateway is reserved for the first window after the uplink of `collar`."""
-        return self.decision_at - now < _MAX_BURST_AGE_S and self._reserve_round(
-            self._round_index, [collar], now
+        return (
+            self.decision_at - now < _MAX_BURST_AGE_S
+            and self.state.sessions.expects_frame_counter(self._windows[0])
+            and self._reserve_round(self._round_index, [collar], now)
         )
 
     def reserve_rounds(self, now: float) -> bool:
@@ -80,12 +88,13 @@ class GroupSender:
         waiting: dict[int, list[CollarState]] = {}
         idle_round = self._round_index + -self._round_index % ROUNDS_PER_CYCLE
         transfers = self.demand.list_transfers(now)
-        for _, transfer in transfers:
-            delivery = transfer.delivery
-            is_polling = transfer.sent_bitmap or delivery.collar.progress.state is TransferState.RECEIVING
+        for transfer in transfers:
+            if transfer.needs_unicast or self.demand.prefers_unicast(transfer):
+                continue
+            is_polling = transfer.is_polling or self._round_index - 1 in transfer.sent_rounds
             first_round = self._round_index if is_polling else idle_round
-            for offset in range(delivery.missing_count - transfer.sent_bitmap.bit_count()):
-                waiting.setdefault(first_round + offset, []).append(delivery.collar)
+            for offset in range(self.demand.count_missing_fragments(transfer)):
+                waiting.setdefault(first_round + offset, []).append(transfer.collar)
         for round_index in self._reservations.keys() - waiting.keys():
             self._frames.cancel_frame(self._reservations.pop(round_index))
         for round_index, collars in waiting.items():
@@ -94,7 +103,7 @@ class GroupSender:
                 self._reserve_round(round_index, collars, now)
         return bool(transfers)
 
-    def fill_window(self, sender_index: int, now: float) -> None:
+    def fill_window(self, now: float) -> None:
         """Decide the next window, and submit its frame."""
         window = self._windows.pop(0)
         if self._last_frame and self._last_frame.downlink.error:
@@ -103,9 +112,7 @@ class GroupSender:
         if len(self._windows) == self._schedule.window_count - 1:
             self._evaluate_burst(now)
         if window.start_ms / 1000 - now >= MIN_LEAD_TIME_S:
-            self._last_frame = self._send_fragment(window, sender_index, now) or self._send_test_frame(
-                window, sender_index, now
-            )
+            self._last_frame = self._send_fragment(window, now) or self._send_test_frame(window, now)
         if not self._windows:
             self._start_round(max(now, window.start_ms / 1000))
             self.is_finished = not (self.reserve_rounds(now) or self._last_frame)
@@ -119,15 +126,15 @@ class GroupSender:
         self._round_index = self._schedule.find_next_round(
             earliest_window_ms - self._schedule.window_offset_ms
         )
-        self._windows = list(self._schedule.list_windows(self._round_index))
+        self._windows = list(self.state.group.list_windows(self._round_index))
 
     def _revert_frame(self, frame: _SentFrame) -> None:
         """Forget a refused frame, so that the next window repeats it, preferably through another gateway."""
-        self.state.needs_session = True  # The network server can have lost the session.
+        self.state.sessions.is_verified = False
         self._untested = frame.tested
-        for need, probability in frame.needs:
+        for need, probability, sent_rounds in frame.needs:
             need.probability = probability
-            need.transfer.sent_bitmap &= ~(1 << frame.fragment_index)
+            need.transfer.sent_rounds = sent_rounds
             need.transfer.miss_count += 1
 
     def _evaluate_burst(self, now: float) -> None:
@@ -162,7 +169,7 @@ class GroupSender:
         ):
             self._frames.cancel_frame(self._reservations.pop(round_index))
         if round_index not in self._reservations:
-            window = self._schedule.list_windows(round_index)[0]
+            window = self.state.group.list_windows(round_index)[0]
             if downlink := self._reserve_frame(
                 self._rank_gateways(collars, now), window, MAX_FRAGMENT_BYTES, now
             ):
@@ -183,20 +190,23 @@ class GroupSender:
         return None
 
     def _send_payload(
-        self, gateway_ids: Sequence[str], window: GroupWindow, sender_index: int, payload: bytes, now: float
+        self, gateway_ids: Sequence[str], window: GroupWindow, payload: bytes, now: float
     ) -> _SentFrame | None:
+        frame_counter = self.state.sessions.find_frame_counter(window)
+        if frame_counter is None:
+            return None
         downlink = self._reserve_frame(gateway_ids, window, len(payload), now)
         if not (downlink and downlink.gateway_id):
             return None
         frame = MulticastFrame(
-            session=self.state.session,
-            frame_counter=window.frame_counters[sender_index],
+            session=self.state.sessions.build_session(window.session_period),
+            frame_counter=frame_counter,
             port=PORT,
             payload=payload,
             transmit_at=window.start_ms / 1000,
             gateway_ids=(downlink.gateway_id,),
             downlink_id=downlink.downlink_id,
-            dev_eui=next(self._roster.iterate_collars(self.state))[0].dev_eui,
+            dev_eui=next((member.dev_eui for member, _ in self._roster.iterate_collars(self.state)), ""),
         )
         self._frames.submit_frame(downlink, frame)
         for member, _ in self._untested:
@@ -204,7 +214,7 @@ class GroupSender:
         tested, self._untested = self._untested, []
         return _SentFrame(downlink, tested)
 
-    def _send_test_frame(self, window: GroupWindow, sender_index: int, now: float) -> _SentFrame | None:
+    def _send_test_frame(self, window: GroupWindow, now: float) -> _SentFrame | None:
         if not self._untested:
             return None
         gateway_ids = self._rank_gateways([collar for _, collar in self._untested], now)
@@ -213,33 +223,27 @@ class GroupSender:
             chain.from_iterable(member.failed_gateway_ids for member, _ in self._untested)
         )
         gateway_ids.sort(key=failure_counts.__getitem__)
-        return self._send_payload(gateway_ids, window, sender_index, TEST_FRAME_PAYLOAD, now)
+        return self._send_payload(gateway_ids, window, TEST_FRAME_PAYLOAD, now)
 
-    def _send_fragment(self, window: GroupWindow, sender_index: int, now: float) -> _SentFrame | None:
-        # An edit can have superseded a delivery since the burst.
-        self._needs = [
-            each for each in self._needs if self.demand.find_transfer(each.member, now) is each.transfer
-        ]
-        choice = choose_fragment(self._needs)
+    def _send_fragment(self, window: GroupWindow, now: float) -> _SentFrame | None:
+        self._needs = self.demand.filter_needs(self._needs, now)
+        choice = choose_frame(self._needs, self._round_index, self._hint)
         if choice is None:
             return None
-        member_bitmap = sum(1 << need.member.membership.member_index for need in choice.needs)
-        plan = choice.needs[0].plan
-        payload = build_group_payload(
-            self.state.group, member_bitmap, plan, choice.fragment_index, self._hint
-        )
         coverage = self._build_coverage(now)
-        gains_s = {each: predict_gain_s(coverage, choice.needs, each) for each in coverage.gateway_ids}
-        frame = self._send_payload(_rank_keys(gains_s, MIN_GAIN_S), window, sender_index, payload, now)
+        gains_s = {
+            gateway_id: predict_gain_s(coverage, choice.needs, gateway_id)
+            for gateway_id in coverage.gateway_ids
+        }
+        frame = self._send_payload(_rank_keys(gains_s, MIN_GAIN_S), window, choice.payload, now)
         if not (frame and (gateway_id := frame.downlink.gateway_id)):
             return None
-        needs = [(need, need.probability) for need in choice.needs]
+        needs = [(need, need.probability, need.transfer.sent_rounds) for need in choice.needs]
         for need in choice.needs:
             need.probability *= 1 - predict_arrival(coverage, need, gateway_id)
-            need.transfer.sent_bitmap |= 1 << choice.fragment_index
-            need.transfer.last_named_round = self._round_index
+            need.transfer.sent_rounds |= {self._round_index}
             need.transfer.tried_gateway_ids |= {gateway_id}
-        return frame._replace(needs=needs, fragment_index=choice.fragment_index)
+        return frame._replace(needs=needs)
 
 
 def _rank_keys(scores: dict[str, float], min_score: float) -> list[str]:

@@ -19,6 +19,7 @@ from cuesta.protocol.fragment import (
 )
 from cuesta.protocol.records import Condition
 from cuesta.protocol.report import NO_TRANSFER, TransferSection, TransferState
+from cuesta.protocol.v3.group_messages import plan_completion
 from cuesta.reconciler.airtime.gateways import Gateway
 from cuesta.reconciler.collars.challenges import build_storage_challenge, plan_challenge
 from cuesta.reconciler.collars.state import CollarState
@@ -54,6 +55,7 @@ class Delivery(Struct, gc=False):
     gateway: Gateway | None = None  # This gateway hears the collar best.
     missing_count: int = 0
     expected_uplinks: tuple[ExpectedUplink, ...] = ()  # This is the collar's next uplink at each gateway.
+    has_group_body: bool = False  # Group frames have given the collar the body, so it lacks only a checksum.
     _plan: TransferPlan | None = None
     _payload_limit: int = MAX_FRAGMENT_BYTES
     _progress: TransferSection = NO_TRANSFER
@@ -69,6 +71,13 @@ class Delivery(Struct, gc=False):
 
     @property
     def plan(self) -> TransferPlan:
+        """Return what unicast sends."""
+        return (
+            plan_completion(self.body_plan) if self.has_group_body and self.carries_moves else self.body_plan
+        )
+
+    @property
+    def body_plan(self) -> TransferPlan:
         if self._sends_challenge or type(self.assignment) is StorageChallenge:
             return plan_challenge(build_storage_challenge(self.collar.record))
         if self._plan is None:
@@ -76,13 +85,17 @@ class Delivery(Struct, gc=False):
         return self._plan
 
     def _build_plan(self) -> TransferPlan:
-        payload_limit = min(self._payload_limit, self.collar.max_fragment_bytes)
-        return plan_delivery(self.collar, self.assignment, self.encoding, payload_limit)
+        return plan_delivery(self.collar, self.assignment, self.encoding, self._payload_limit)
 
     @property
     def carries_moves(self) -> bool:
         """Return whether `plan` is a body of moves, and no notice or probe for this collar alone."""
         return type(self.assignment) is Assignment and not self._sends_challenge
+
+    @property
+    def has_failed(self) -> bool:
+        """Return whether the collar has reported that a unicast body of this version has failed."""
+        return self._progress.state >= TransferState.DELTA_FAILED
 
     @property
     def is_ignored(self) -> bool:
@@ -139,12 +152,12 @@ class Delivery(Struct, gc=False):
 
     def apply_progress(self, sent_success_probability: float | None, now: float) -> None:
         """Evaluate a new report. `sent_success_probability` is None if nothing was sent since the last."""
+        self.has_group_body = False
         progress = self.collar.progress
         if not progress.transfer or progress.transfer.version != self.assignment.version:
             # A small report can omit the section that shows a failure, which then still holds.
             is_omitted = not progress.transfer and self.collar.reported_transfer == self._progress.transfer
-            has_failed = self._progress.state >= TransferState.DELTA_FAILED
-            progress = self._progress if is_omitted and has_failed else NO_TRANSFER
+            progress = self._progress if is_omitted and self.has_failed else NO_TRANSFER
         has_changed = progress != self._progress
         self._progress = progress
         is_stalled = not (has_changed or progress.transfer)

@@ -31,8 +31,6 @@ def describe_network(scenario: Scenario) -> dict[str, Any]:
         settings["rx1_delay_s"] = server.rx1_delay_s
     if scenario.backend.configure_downlink_limit:
         settings["max_downlinks_per_minute"] = radio.max_downlinks_per_minute
-    if scenario.collar.group_fraction:
-        settings["group_delivery"] = True
     return settings
 
 
