@@ -196,7 +196,7 @@ async def test_tts_settings_are_unknown_before_the_first_join(tts):
     tts.add_device("00C0FFEE00000011", {})
     tts.mac_parameters = None
     _, findings = await run_command("tts", tts, *SETUP)
-    assert [finding["status"] for finding in findings] == ["ok", "unknown", "unknown", "optional", "unknown"]
+    assert [finding["status"] for finding in findings] == ["ok", "unknown", "unknown", "ok", "unknown"]
 
 
 def get_group_finding(findings):
@@ -204,20 +204,22 @@ def get_group_finding(findings):
 
 
 async def test_tts_check_names_the_rights_that_group_frames_need(tts):
-    exit_code, findings = await run_command("tts", tts, *SETUP)
+    _, findings = await run_command("tts", tts, *SETUP)
+    assert get_group_finding(findings)["status"] == "ok"
     missing_rights = ["RIGHT_APPLICATION_DEVICES_WRITE", "RIGHT_APPLICATION_DEVICES_WRITE_KEYS"]
+    tts.application_rights = [right for right in tts.application_rights if right not in missing_rights]
+    exit_code, findings = await run_command("tts", tts, "check")
     assert (exit_code, get_group_finding(findings)["value"]) == (
-        0,
+        1,
         f"the key lacks {', '.join(missing_rights)}",
     )
-    tts.application_rights += missing_rights
-    _, findings = await run_command("tts", tts, "check")
-    assert get_group_finding(findings)["status"] == "ok"
+    exit_code, findings = await run_command("tts", tts, "check", "--no-group-delivery")
+    assert (exit_code, "Group frames" in get_advice(findings)) == (0, False)
 
 
 async def test_chirpstack_check_says_why_group_frames_reach_no_gateway(chirpstack):
-    exit_code, findings = await run_command("chirpstack", chirpstack, *SETUP)
-    assert (exit_code, get_group_finding(findings)["status"]) == (0, "optional")
+    exit_code, findings = await run_command("chirpstack", chirpstack, *SETUP, "--group-delivery")
+    assert (exit_code, get_group_finding(findings)["status"]) == (1, "change")
     assert "CUESTA_GATEWAY_BROKER_URL" in get_group_finding(findings)["advice"]
     async with serve_gateway_broker("secret", handle_request=None) as broker_url:
         for password, expected_cause in [
@@ -226,7 +228,7 @@ async def test_chirpstack_check_says_why_group_frames_reach_no_gateway(chirpstac
         ]:
             url = broker_url.replace("secret", password)
             exit_code, findings = await run_command(
-                "chirpstack", chirpstack, "check", "--gateway-broker-url", url
+                "chirpstack", chirpstack, "check", "--group-delivery", "--gateway-broker-url", url
             )
             assert exit_code == 1
             assert expected_cause in get_group_finding(findings)["value"]

@@ -11,31 +11,30 @@ RECOMMENDED_RX1_DELAY_S = 5  # This delay leaves the backend about 4 s to enqueu
 _RECOMMENDED_RX2_SPREADING_FACTOR = 9
 RECOMMENDED_RX2_INDEX = get_downlink_index("EU868", _RECOMMENDED_RX2_SPREADING_FACTOR)
 SETUP_REMEDY = "Run `cuesta network-server setup`."
+GROUP_FRAMES = "Group frames"
 _FRAGMENT_BYTES = 51
 
 
 @dataclass(frozen=True)
 class Finding:
-    """`unknown` means that the server's API does not show the setting.
-
-    `optional` means that a change would help only collars whose firmware has groups.
-    """
+    """`unknown` means that the server's API does not show the setting."""
 
     setting: str
-    status: Literal["ok", "change", "optional", "unknown"]
+    status: Literal["ok", "change", "unknown"]
     value: str
     advice: str = ""
 
 
 def describe_group_support(value: str) -> Finding:
-    advice = "They need CUESTA_GROUP_DELIVERY=true. Only gateways with GPS time are used for them."
-    return Finding("Group frames", "ok", value, advice)
+    advice = "Only gateways with GPS time are used for them."
+    return Finding(GROUP_FRAMES, "ok", value, advice)
 
 
-def describe_group_obstacle(cause: str, remedy: str, *, is_requested: bool = False) -> Finding:
-    """`is_requested` means that the operator has configured something that only group frames use."""
-    advice = f"Every collar gets its fences by unicast, which is slower. {remedy}"
-    return Finding("Group frames", "change" if is_requested else "optional", cause, advice)
+def describe_group_obstacle(cause: str, remedy: str) -> Finding:
+    advice = (
+        f"Fences go by unicast, which takes six times as long. {remedy} Or set CUESTA_GROUP_DELIVERY=false."
+    )
+    return Finding(GROUP_FRAMES, "change", cause, advice)
 
 
 def check_webhook_token(url: str, headers: Mapping[str, str], expected_token: str | None) -> Finding:

@@ -25,7 +25,7 @@ from cuesta.client.transport import ApiError, wait_for_native_callbacks
 from cuesta.integrations.application import Device, ServerAccess, read_decoder_script
 from cuesta.integrations.chirpstack.region_file import check_region_file
 from cuesta.integrations.dialect import Dialect, validate_base_url
-from cuesta.integrations.findings import Finding
+from cuesta.integrations.findings import GROUP_FRAMES, Finding
 from cuesta.integrations.gateway_names import fetch_gateway_names
 from cuesta.integrations.management import open_application
 from cuesta.lorawan.regions import RegionName
@@ -51,6 +51,7 @@ _EnforcementOption = Annotated[
     bool | None, typer.Option(envvar="CUESTA_NETWORK_ENFORCES_DUTY_CYCLE", help=_NODE_VALUE_HELP)
 ]
 _RxWindowOption = Annotated[int, typer.Option(min=0, max=2, envvar="CUESTA_RX_WINDOW", help=_NODE_VALUE_HELP)]
+_GroupDeliveryOption = Annotated[bool, typer.Option(envvar="CUESTA_GROUP_DELIVERY", help=_NODE_VALUE_HELP)]
 _TxPowerOption = Annotated[
     int, typer.Option(min=-1, max=36, envvar="CUESTA_DOWNLINK_TX_POWER_DBM", help=_NODE_VALUE_HELP)
 ]
@@ -78,6 +79,7 @@ def set_up_application(
     downlink_tx_power_dbm: _TxPowerOption = DeliverySettings.downlink_tx_power_dbm,
     region_file: _RegionFileOption = None,
     broker_url: BrokerUrlOption = None,
+    group_delivery: _GroupDeliveryOption = DeliverySettings.group_delivery,
     region: _RegionOption = DeliverySettings.region,
     basics_station: _BasicsStationOption = DeliverySettings.basics_station,
     network_enforces_duty_cycle: _EnforcementOption = None,
@@ -96,6 +98,7 @@ def set_up_application(
         rx_window=rx_window,
         downlink_tx_power_dbm=downlink_tx_power_dbm,
         basics_station=basics_station,
+        group_delivery=group_delivery,
         network_enforces_duty_cycle=network_enforces_duty_cycle,
     )
     _run_checks(access, application_id, settings, webhook, region_file, as_json)
@@ -112,6 +115,7 @@ def check_application(
     downlink_tx_power_dbm: _TxPowerOption = DeliverySettings.downlink_tx_power_dbm,
     region_file: _RegionFileOption = None,
     broker_url: BrokerUrlOption = None,
+    group_delivery: _GroupDeliveryOption = DeliverySettings.group_delivery,
     region: _RegionOption = DeliverySettings.region,
     basics_station: _BasicsStationOption = DeliverySettings.basics_station,
     network_enforces_duty_cycle: _EnforcementOption = None,
@@ -127,6 +131,7 @@ def check_application(
         rx_window=rx_window,
         downlink_tx_power_dbm=downlink_tx_power_dbm,
         basics_station=basics_station,
+        group_delivery=group_delivery,
         network_enforces_duty_cycle=network_enforces_duty_cycle,
     )
     _run_checks(access, application_id, settings, _Webhook(webhook_token), region_file, as_json)
@@ -227,6 +232,7 @@ def _run_checks(
 ) -> None:
     region_findings = _check_region_file(access.dialect, region_file, settings)
     findings = asyncio.run(_check_settings(access, application_id, settings, webhook))
+    findings = [finding for finding in findings if settings.group_delivery or finding.setting != GROUP_FRAMES]
     _report_findings(findings + region_findings, as_json)
 
 

@@ -23,14 +23,14 @@ async def check_gateway_broker(broker_url: str | None) -> Finding:
     try:
         states = await _read_connection_states(address)
     except NetworkServerError as error:
-        return describe_group_obstacle(str(error), _BROKER_REMEDY, is_requested=True)
+        return describe_group_obstacle(str(error), _BROKER_REMEDY)
     if other_count := states.count(None):
         cause = f"{other_count} of {len(states)} gateways do not use Protobuf"
-        return describe_group_obstacle(cause, "Select Protobuf in their forwarder.", is_requested=True)
+        return describe_group_obstacle(cause, "Select Protobuf in their forwarder.")
     if online_count := states.count(gw.ConnState.ONLINE):
         return describe_group_support(f"{online_count} gateways are online at {address}")
     cause = f"no gateway is online at {address.build_topic('+', 'state/conn')}"
-    return describe_group_obstacle(cause, _BROKER_REMEDY, is_requested=True)
+    return describe_group_obstacle(cause, _BROKER_REMEDY)
 
 
 async def _read_connection_states(address: BrokerAddress) -> list[int | None]:

@@ -22,6 +22,7 @@ MAX_MEMBERS_PER_SLOT = 3  # Every region has at least three uplink channels.
 MAX_FRAME_DURATION_MS = 700  # This is the longest airtime of a group frame.
 
 _RX2_TIMEOUT_MS = 400  # An empty RX2 window has closed after this time at any data rate.
+_SPARE_FACTOR = 1.1  # A burst has room for a few later members, such as replaced collars.
 _MIN_PHASE_STEP_MS = 2000
 _TRANSFER_ROUND_COUNT = 3  # A typical transfer has two fragments and an acknowledgement.
 
@@ -43,7 +44,8 @@ class BurstLayout:
         members_per_slot = ceil(
             self.get_max_member_count(spreading_factor) / self._get_max_slot_count(spreading_factor)
         )
-        burst_ms = ceil(member_count / members_per_slot) * SLOT_DURATIONS_MS[spreading_factor]
+        capacity = min(ceil(member_count * _SPARE_FACTOR) + 1, self.get_max_member_count(spreading_factor))
+        burst_ms = ceil(capacity / members_per_slot) * SLOT_DURATIONS_MS[spreading_factor]
         return BurstSchedule(
             seed=0,
             phase_ms=0,
@@ -53,6 +55,11 @@ class BurstLayout:
             window_spacing_ms=WINDOW_SPACING_MS,
             window_count=WINDOW_COUNT,
         )
+
+    def get_capacity(self, schedule: BurstSchedule) -> int:
+        """Return how many members have a slot in the burst."""
+        slot_count = self._get_burst_ms(schedule) // schedule.slot_ms
+        return min(slot_count * schedule.members_per_slot, MAX_MEMBER_COUNT)
 
     def place_burst(
         self,

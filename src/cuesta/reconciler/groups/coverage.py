@@ -79,17 +79,19 @@ class Coverage:
             )
         return self._unheard_successes[best_gateway_id, gateway_id]
 
-    def select_best_covered(self) -> list[CollarState]:
-        """Return the largest part of the collars that one gateway covers."""
-        parts = (
-            [
-                collar
-                for collar in self._collars
-                if self.predict_success(collar, gateway_id) >= MIN_COVERED_SUCCESS
-            ]
-            for gateway_id in self.gateway_ids
+    def select_covered(self, collars: Sequence[CollarState], gateway_id: str) -> list[CollarState]:
+        return [
+            collar for collar in collars if self.predict_success(collar, gateway_id) >= MIN_COVERED_SUCCESS
+        ]
+
+    def select_best_covered(self, candidates: Sequence[CollarState] | None = None) -> list[CollarState]:
+        """Return those of `candidates`, or else of the collars, that the gateway with the most collars covers."""
+        gateway_id = max(
+            self.gateway_ids,
+            key=lambda gateway_id: len(self.select_covered(self._collars, gateway_id)),
+            default=None,
         )
-        return max(parts, key=len, default=[])
+        return self.select_covered(candidates or self._collars, gateway_id) if gateway_id else []
 
     def _infer_success(self, heard_gateway_id: str, gateway_id: str) -> float:
         """Collisions also hide uplinks from a gateway, so judge by the peers that both gateways heard."""

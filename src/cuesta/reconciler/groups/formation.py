@@ -7,6 +7,8 @@ from math import ceil
 from random import Random
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from cuesta.protocol.group_records import GroupRecord, Regrouping, compute_key_digest
 from cuesta.protocol.slots import SLOT_DURATIONS_MS
 from cuesta.protocol.tags import KEY_BYTES
@@ -63,13 +65,21 @@ class Formation:
                 states.append(state)
             yield
         new_records: list[GroupRecord] = []
+        extended_records: list[GroupRecord] = []
         if may_form:
             outgrown = set((yield from self._list_outgrown(states, now)))
             kept_records = [state.record for state in states if state not in outgrown]
-            new_records = yield from self._form_groups(kept_records, now, random)
-        if not (retired_addresses or new_records):
+            ungrouped_by_herd = yield from self._collect_ungrouped(kept_records)
+            extended_records = yield from self._extend_groups(kept_records, ungrouped_by_herd, now)
+            new_records = yield from self._form_groups(kept_records, ungrouped_by_herd, now, random)
+        if not (retired_addresses or new_records or extended_records):
             return None
-        return Regrouping(self._roster.count_members(), frozenset(retired_addresses), tuple(new_records))
+        return Regrouping(
+            self._roster.count_members(),
+            frozenset(retired_addresses),
+            tuple(new_records),
+            tuple(extended_records),
+        )
 
     def _iterate_collars(self, record: GroupRecord) -> Iterator[CollarState]:
         """Yield the members that are still in one of the ranch's herds."""
@@ -104,10 +114,8 @@ class Formation:
         for state in states:
             yield
             collars = list(self._iterate_collars(state.record))
-            if not collars:
-                continue
             min_count = _MIN_FITTING_FRACTION * len(collars)
-            [(herd_id, herd_count)] = Counter(collar.record.herd_id for collar in collars).most_common(1)
+            herd_id, herd_count = _find_main_herd(collars)
             if herd_count < min_count or self._has_disclosed_key(state):
                 outgrown.append(state)
             elif now - state.record.created_at < _MIN_LIFETIME_S:
@@ -130,11 +138,45 @@ class Formation:
         fitting_count = sum(collar.spreading_factor <= max_spreading_factor for collar in covered)
         return fitting_count >= _MIN_FITTING_FRACTION * len(collars)
 
-    def _form_groups(
-        self, kept_records: list[GroupRecord], now: float, random: Random
+    def _extend_groups(
+        self, records: list[GroupRecord], ungrouped_by_herd: dict[str, list[CollarState]], now: float
     ) -> _Steps[list[GroupRecord]]:
-        ungrouped_by_herd = yield from self._collect_ungrouped(kept_records)
-        if not ungrouped_by_herd:
+        """Give the free slots of `records` to collars of the same herd, and remove those from the ungrouped."""
+        extended_records = []
+        for record in records:
+            yield
+            schedule = record.group.schedule
+            free_count = self._layout.get_capacity(schedule) - len(record.dev_euis)
+            members = list(self._iterate_collars(record))
+            ungrouped = ungrouped_by_herd.get(_find_main_herd(members)[0], [])
+            candidates = [
+                collar
+                for collar in (ungrouped[:_MAX_BATCH_COLLAR_COUNT] if free_count > 0 else ())
+                if self.can_join(collar, now)
+                and collar.spreading_factor <= schedule.slot_spreading_factor
+                and collar.record.dev_eui
+                not in self._roster.members  # Its newest group is the last one formed.
+                and not (collar.status and collar.status.group_label == record.group.label)
+            ]
+            if candidates and (
+                added := self._links.build_coverage(members, now).select_best_covered(candidates)[:free_count]
+            ):
+                dev_euis = tuple(collar.record.dev_eui for collar in added)
+                ungrouped[:] = [collar for collar in ungrouped if collar.record.dev_eui not in dev_euis]
+                key_digests = record.key_digests + _compute_key_digests(added)
+                extended_records.append(
+                    replace(record, dev_euis=record.dev_euis + dev_euis, key_digests=key_digests)
+                )
+        return extended_records
+
+    def _form_groups(
+        self,
+        kept_records: list[GroupRecord],
+        ungrouped_by_herd: dict[str, list[CollarState]],
+        now: float,
+        random: Random,
+    ) -> _Steps[list[GroupRecord]]:
+        if not any(ungrouped_by_herd.values()):
             return []
         gateway_ids = yield from self._collect_gateway_ids()
         new_records: list[GroupRecord] = []
@@ -154,7 +196,7 @@ class Formation:
                 record = GroupRecord(
                     group=self._create_group(collars, spreading_factor, other_records, gateway_ids, random),
                     dev_euis=tuple(collar.record.dev_eui for collar in collars),
-                    key_digests=tuple(compute_key_digest(collar.record.key) for collar in collars),
+                    key_digests=_compute_key_digests(collars),
                     queue_address=self.queue_address,
                     created_at=now,
                 )
@@ -242,3 +284,13 @@ class Formation:
             if member := self._roster.members.get(collar.record.dev_eui):
                 labels.discard(member.membership.group.label)
         return random.choice(sorted(labels))
+
+
+def _find_main_herd(collars: list[CollarState]) -> tuple[str, int]:
+    """Return the id of the herd with the most of `collars`, and their number."""
+    counts = Counter(collar.record.herd_id for collar in collars)
+    return counts.most_common(1)[0] if counts else ("", 0)
+
+
+def _compute_key_digests(collars: list[CollarState]) -> tuple[bytes, ...]:
+    return tuple(compute_key_digest(collar.record.key) for collar in collars)
