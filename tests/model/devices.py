@@ -11,15 +11,14 @@ from cuesta.lorawan.regions import Channel
 from cuesta.protocol.capabilities import GROUP_CAPABILITIES, REFERENCE_CAPABILITIES, Capabilities
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import NO_FENCE, convert_to_degrees
-from cuesta.protocol.fragment import PORT
 from cuesta.protocol.handover import MAX_FIX_ERROR_M, MIN_FIX_ERROR_M
-from cuesta.protocol.report import decode_report
 from cuesta.simulator.run.recorder import convert_to_geojson
-from cuesta.simulator.world.animal_monitor import ReportReader, get_containment
+from cuesta.simulator.world.animal_monitor import get_containment
 from cuesta.simulator.world.mac import ApplicationPayload
 from cuesta.simulator.world.messages import QueueResponse, ReportedState
 from cuesta.simulator.world.network_server import tts_messages
 from cuesta.simulator.world.network_server.frames import DataFrame
+from cuesta.simulator.world.report_reader import ReportReader
 from tests.model.animals import GRAZING_POINTS
 
 COLLAR_NAMES = tuple(f"c{index}" for index in range(9))
@@ -158,9 +157,10 @@ class Device:
     def build_uplink(self, time_s, clock_error_s):
         self._frame_counter += 1
         data = self.firmware.build_report(self.position, 90, self.max_report_bytes)
-        frame = DataFrame(self._session_number, self._frame_counter, ApplicationPayload(PORT, data))
+        payload = ApplicationPayload(self.firmware.report_port, data)
+        frame = DataFrame(self._session_number, self._frame_counter, payload)
         self.latest_uplink = Uplink(
-            frame, self._report_reader.read_report(decode_report(data)), time_s, clock_error_s, self.position
+            frame, self._report_reader.read_report(payload).state, time_s, clock_error_s, self.position
         )
         return self.latest_uplink
 

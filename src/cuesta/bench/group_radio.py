@@ -3,12 +3,15 @@
 import heapq
 import itertools
 from collections import defaultdict
+from functools import lru_cache
 from math import inf
 
 from cuesta.bench.fleet import Device, Fleet
 from cuesta.lorawan.airtime import compute_airtime_s
-from cuesta.lorawan.frame_security import DATA_HEADER
-from cuesta.simulator.world.group_member import decode_group_frame
+from cuesta.lorawan.frame_security import COUNTER_MODULUS, DATA_HEADER, FrameNonce
+from cuesta.lorawan.multicast import decode_phy_payload
+from cuesta.protocol.fragment import PORT
+from cuesta.protocol.group import Group
 from cuesta.simulator.world.messages import GatewayStatus, MulticastRequest
 
 
@@ -73,3 +76,15 @@ class GroupRadio:
         device.open_window = None
         self._fleet.schedule_report(device)
         return True
+
+
+@lru_cache(maxsize=16)  # All members decode the same frame.
+def decode_group_frame(group: Group, frame_counters: range, phy_payload: bytes) -> bytes | None:
+    counter_bits = DATA_HEADER.unpack_from(phy_payload)[-1]
+    frame_counter = frame_counters.start + (counter_bits - frame_counters.start) % COUNTER_MODULUS
+    if frame_counter not in frame_counters:
+        return None
+    network_key, application_key = group.derive_session_keys()
+    nonce = FrameNonce(group.address, frame_counter, is_downlink=True)
+    port, payload = decode_phy_payload(network_key, application_key, nonce, phy_payload) or (0, b"")
+    return payload if port == PORT else None

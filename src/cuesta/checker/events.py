@@ -178,6 +178,7 @@ class ContainmentReport(_RanchEvent, frozen=True):
     run_number: int
     containment: Containment
     is_accepted: bool = False
+    escape_count: int | None = None  # The count of protocol 3, without its wrap. It is odd during an escape.
 
 
 class AnimalListing(_RanchEvent, frozen=True):

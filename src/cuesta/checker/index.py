@@ -64,9 +64,9 @@ class CollarHistory:
             self.animal_states.append((latest if isinstance(latest, events.Enforcement) else None, event))
         elif event.is_accepted:
             self.first_report_at = min(self.first_report_at, event.time)
-            self.reports.record_acceptance(event.run_number, event.containment)
+            self.reports.record_acceptance(event.run_number, event.containment, event.escape_count)
         else:
-            self.reports.record_attempt(event.run_number, event.containment)
+            self.reports.record_attempt(event.run_number, event.containment, event.escape_count)
 
     def list_enforcements(self) -> list[events.Enforcement]:
         return [change for change in self.fence_changes if isinstance(change, events.Enforcement)]

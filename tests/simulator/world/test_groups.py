@@ -8,14 +8,13 @@ from cuesta.checker.radio_use import check_radio_use
 from cuesta.lorawan.events import Uplink
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import plan_transfer
-from cuesta.protocol.report import decode_report
 from cuesta.protocol.tags import derive_collar_key
 from tests.support.histories import HistoryBuilder
 from tests.support.simulated_group import MEMBER_COUNT, SCHEDULE, TRIANGLE, SimulatedGroup
 from tests.support.world import EPOCH, FLEET_KEY, create_driver
 
 
-def test_warmup_precedes_time_0_and_a_share_of_protocol_2_collars_announces_groups():
+def test_warmup_precedes_time_0_and_a_share_of_the_newer_collars_has_protocol_3():
     driver = create_driver(
         "warmup_s=900",
         "fleet.collar_count=200",
@@ -26,8 +25,7 @@ def test_warmup_precedes_time_0_and_a_share_of_protocol_2_collars_announces_grou
     uplinks = driver.select_events(Uplink)
     assert driver.cell.time_s == 0
     assert uplinks[0].received_at == pytest.approx(EPOCH - 900, abs=10)
-    statuses = {uplink.dev_eui: decode_report(uplink.payload).status for uplink in uplinks}
-    assert 35 < sum(status.capabilities.groups for status in statuses.values() if status) < 65
+    assert 35 < len({uplink.dev_eui for uplink in uplinks if uplink.port == 11}) < 65
 
 
 def test_members_report_in_one_burst_without_sharing_a_slot_and_a_channel():
@@ -51,7 +49,9 @@ def test_one_frame_reaches_all_members_and_counts_as_one_downlink(dialect, regio
     assert [frame.is_from_backend for frame in result.gateways[0].frames if frame.start_s > 0] == [True]
 
 
-@pytest.mark.parametrize(("delay_s", "counter_offset"), [(0.04, 0), (-0.025, 0), (0, 16), (0, -65_536)])
+@pytest.mark.parametrize(
+    ("delay_s", "counter_offset"), [(0.04, 0), (-0.025, 0), (0, 1), (0, -4), (0, 65_536)]
+)
 def test_frame_outside_the_window_or_its_counters_is_missed(delay_s, counter_offset):
     group = SimulatedGroup()
     frame = group.build_frame(group.advance_to_windows()[0])
@@ -77,7 +77,7 @@ def test_member_takes_one_fragment_per_uplink():
     first_window, second_window = group.advance_to_windows()
     group.cell.send_multicast_frame(group.build_frame(first_window, version=2, member_bitmap=0b1111))
     group.cell.send_multicast_frame(group.build_frame(second_window, version=3))
-    assert group.list_enforced_versions() == [1, 2, 2, 2, 3, 3, 3, 3, 3, 3]
+    assert group.list_enforced_versions() == [1, 2, 2, 2, 3, 3]
 
 
 def test_members_keep_the_checkers_rules_through_reboots():
@@ -91,7 +91,7 @@ def test_members_keep_the_checkers_rules_through_reboots():
     assert list(check_radio_use(ranch)) == []
 
 
-@pytest.mark.parametrize(("window_offset_ms", "listener_count"), [(16_500, 4), (6_500, 6)])
+@pytest.mark.parametrize(("window_offset_ms", "listener_count"), [(16_300, 2), (6_300, 4)])
 def test_member_listens_only_between_its_rx2_and_16_s_after_its_uplink(window_offset_ms, listener_count):
     group = SimulatedGroup(schedule=replace(SCHEDULE, window_offset_ms=window_offset_ms))
     group.cell.send_multicast_frame(group.build_frame(group.advance_to_windows()[0]))
@@ -125,5 +125,7 @@ def test_empty_windows_are_charged():
     group.driver.advance_by(3000)
     use = group.cell.get_result().radio_use
     assert use.collar_s == MEMBER_COUNT * 4500
-    # RX1 at SF7, RX2 at SF9 and two group windows follow each of 100 uplinks.
-    assert use.receive_s - initial_receive_s == pytest.approx(100 * (0.0241 + 0.0364 + 2 * 0.0564), rel=0.001)
+    # RX1 at SF7, RX2 at SF9 and two group windows follow each of a member's 10 uplinks.
+    assert use.receive_s - initial_receive_s == pytest.approx(
+        10 * MEMBER_COUNT * (0.0241 + 0.0364 + 2 * 0.0564), rel=0.001
+    )

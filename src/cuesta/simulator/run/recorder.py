@@ -103,7 +103,13 @@ class Recorder(SegmentWriter):
                 self._latest_reports[dev_eui] = report
             self.write_event(
                 events.ContainmentReport(
-                    time.monotonic(), ranch_id, dev_eui, report.run_number, report.containment, is_accepted
+                    time.monotonic(),
+                    ranch_id,
+                    dev_eui,
+                    report.run_number,
+                    report.containment,
+                    is_accepted,
+                    report.escape_count,
                 )
             )
 

@@ -1,14 +1,13 @@
-"""Tells the history where an animal really is, and what its collar enforces and reports."""
+"""Tells the history where an animal really is, and what its collar enforces."""
 
 from typing import get_args
 
 from cuesta.checker.containment import observations
-from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import Point
-from cuesta.protocol.report import Containment, Report, decode_report
+from cuesta.protocol.report import Containment
 from cuesta.simulator.world.context import CellContext
-from cuesta.simulator.world.messages import AnimalObserved, ReportedState
+from cuesta.simulator.world.messages import AnimalObserved
 
 # The index is the containment's value.
 CONTAINMENT_NAMES: tuple[observations.Containment, ...] = get_args(observations.Containment)
@@ -21,36 +20,6 @@ def get_containment(collar: Collar) -> observations.Containment:
     if not collar.flash.has_entered:
         return "not_entered"
     return "escaped" if collar.enforcer.containment is Containment.ESCAPED else "contained"
-
-
-class ReportReader:
-    """Reads one collar's reports, and numbers the runs of those that have equal containment."""
-
-    def __init__(self) -> None:
-        self._containment: observations.Containment | None = None
-        self._run_number = 0
-
-    def read_report(self, report: Report) -> ReportedState:
-        stored_version = report.stored.version if report.stored and report.stored.tag else 0
-        active = report.active
-        if not (active and active.receipt.version):  # A collar without a version says nothing of its animal.
-            return ReportedState(0, stored_version)
-        containment = CONTAINMENT_NAMES[active.containment]
-        self._run_number += containment != self._containment
-        self._containment = containment
-        confirmed_version = active.receipt.version if active.receipt.tag else 0
-        return ReportedState(confirmed_version, stored_version, containment, self._run_number)
-
-    def read_faulty_payload(self, payload: bytes) -> ReportedState | None:
-        """Return the containment that a forged or random `payload` claims, in a run of its own."""
-        try:
-            active = decode_report(payload).active
-        except DecodeError:
-            return None
-        if active is None:
-            return None
-        self._containment, self._run_number = None, self._run_number + 1
-        return ReportedState(0, 0, CONTAINMENT_NAMES[active.containment], self._run_number, is_faulty=True)
 
 
 class AnimalMonitor:

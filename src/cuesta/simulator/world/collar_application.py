@@ -4,25 +4,25 @@ Reboots, rejoins and storage losses take effect just before the collar's next up
 moment at which the network can observe them.
 """
 
+from contextlib import suppress
 from math import inf
 from random import Random
 
-from cuesta.checker.events import UplinkFlag
 from cuesta.lorawan.regions import MIN_PAYLOAD_LIMIT_BYTES
 from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.flash import Flash
-from cuesta.protocol.fragment import PORT, Transfer, decode_fragment
-from cuesta.protocol.group_fragment import decode_group_fragment
-from cuesta.protocol.report import TransferState, decode_report
-from cuesta.simulator.world.animal_monitor import AnimalMonitor, ReportReader
+from cuesta.protocol.fragment import PORT, decode_fragment
+from cuesta.protocol.v3.collar import Protocol3Collar
+from cuesta.simulator.world.animal_monitor import AnimalMonitor
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.faulty_payloads import draw_faulty_payload
 from cuesta.simulator.world.firmware import create_firmware
 from cuesta.simulator.world.gps_receiver import GpsReceiver
 from cuesta.simulator.world.layout import CollarLayout
 from cuesta.simulator.world.mac import ApplicationPayload
-from cuesta.simulator.world.messages import CollarFault, FenceEnforced, ReportedState
+from cuesta.simulator.world.messages import CollarFault, FenceEnforced
 from cuesta.simulator.world.randomness import draw_event
+from cuesta.simulator.world.report_reader import ReportReader, ReportReading
 
 DAY_S = 86_400
 BATTERY_RANGE_PERCENT = (55, 100)
@@ -39,7 +39,7 @@ class CollarApplication:
         context.rollout.record_protocol(
             layout.dev_eui,
             is_protocol_1=not self.firmware.is_protocol_2,
-            has_groups=self.firmware.capabilities.groups,
+            has_groups=self.firmware.capabilities.has_signed_groups,
         )
         self._enforced = self.firmware.flash.active
         self._unrecorded_activations: list[Flash] = []
@@ -51,8 +51,7 @@ class CollarApplication:
         self._next_rejoin_s = self._draw_fault_time(self._settings.rejoins_per_day)
         self._last_fragment_version = 0
         self._has_used_wrong_clock = False
-        self._reported_state: ReportedState | None = None
-        self._report_flags = UplinkFlag(0)
+        self._reading = ReportReading()
         self._report_reader = ReportReader()
         self._monitor = AnimalMonitor(context, self.firmware)
         self._next_coverage_gap_s = self._draw_fault_time(self._settings.coverage_gaps_per_day)
@@ -85,51 +84,47 @@ class CollarApplication:
         ):
             return None
         unconfirmed_version = max(self._last_fragment_version, collar.flash.active.version + 1)
-        if faulty_payload := draw_faulty_payload(settings, unconfirmed_version, self._stream):
+        if faulty_payload := draw_faulty_payload(
+            settings, collar.report_port, unconfirmed_version, self._stream
+        ):
             if faulty_payload.port == PORT:
-                self._reported_state = self._report_reader.read_faulty_payload(faulty_payload.data)
+                self._reading = self._report_reader.read_faulty_payload(faulty_payload.data)
             return faulty_payload
         data = collar.build_report(self._gps.draw_fix(), self._battery_percent, max_payload_bytes)
         self._observe_enforcement()
         self._gps.record_fix(self._events.time_s)
-        report = decode_report(data)
-        self._report_flags = UplinkFlag.REPORT
-        if report.progress and report.progress.state is TransferState.RECEIVING:
-            self._report_flags |= UplinkFlag.HALF_RECEIVED
-        self._reported_state = self._report_reader.read_report(report)
-        return ApplicationPayload(PORT, data)
+        payload = ApplicationPayload(collar.report_port, data)
+        self._reading = self._report_reader.read_report(payload)
+        return payload
 
-    def pop_reported_state(self) -> ReportedState | None:
-        """Return what the latest payload genuinely acknowledges, once."""
-        state = self._reported_state
-        self._reported_state = None
-        return state
-
-    def pop_report_flags(self) -> UplinkFlag:
-        """Return what the latest payload is, once."""
-        flags = self._report_flags
-        self._report_flags = UplinkFlag(0)
-        return flags
+    def pop_reading(self) -> ReportReading:
+        """Return what the latest payload is and genuinely acknowledges, once."""
+        reading, self._reading = self._reading, ReportReading()
+        return reading
 
     def receive_payload(self, payload: ApplicationPayload) -> None:
         self._context.rollout.record_payload_size(len(payload.data))
         if payload.port != PORT:
             return
-        self._record_fragment(payload.data)
+        with suppress(DecodeError):
+            transfer = decode_fragment(payload.data).transfer
+            self._record_fragment(transfer.version, transfer.fragment_count, is_multicast=False)
         self._gps.take_handover_fixes(self._events.time_s)
         self.firmware.receive_downlink(payload.data, self._context.epoch + self._events.time_s)
         self._observe_downlink()
 
     def receive_group_payload(self, data: bytes) -> bool:
-        """Return whether the payload of a group frame is a fragment that names this collar."""
-        self._context.rollout.record_payload_size(len(data))
+        """Return whether the collar takes the payload of a group frame."""
+        context, collar = self._context, self.firmware
+        assert isinstance(collar, Protocol3Collar) and collar.membership
+        context.rollout.record_payload_size(len(data))
+        header = context.group_messages.read_header(collar.membership, data)
         self._gps.take_handover_fixes(self._events.time_s)
-        is_named = self.firmware.receive_group_frame(data, self._context.epoch + self._events.time_s)
-        if is_named and (membership := self.firmware.flash.membership):
-            fragment, _ = decode_group_fragment(membership.group, data)
-            self._record_transfer(fragment.transfer, is_multicast=True)
+        is_taken = collar.receive_group_frame(data, context.epoch + self._events.time_s)
+        if is_taken and header:
+            self._record_fragment(header.version, header.unicast_fragment_count, is_multicast=True)
         self._observe_downlink()
-        return is_named
+        return is_taken
 
     def get_report_interval(self) -> float:
         return self.firmware.get_report_interval(
@@ -197,18 +192,12 @@ class CollarApplication:
             )
         self._unrecorded_activations.clear()
 
-    def _record_fragment(self, data: bytes) -> None:
-        try:
-            transfer = decode_fragment(data).transfer
-        except DecodeError:
-            return
-        self._record_transfer(transfer, is_multicast=False)
-
-    def _record_transfer(self, transfer: Transfer, *, is_multicast: bool) -> None:
-        self._last_fragment_version = transfer.version
-        self._context.rollout.record_fragment(
-            self._dev_eui, transfer.version, transfer.fragment_count, is_multicast=is_multicast
-        )
+    def _record_fragment(self, version: int, fragment_count: int, *, is_multicast: bool) -> None:
+        if version:
+            self._last_fragment_version = version
+            self._context.rollout.record_fragment(
+                self._dev_eui, version, fragment_count, is_multicast=is_multicast
+            )
 
     def _apply_due_faults(self, time_s: float) -> bool:
         if time_s >= self._storage_loss_at_s:

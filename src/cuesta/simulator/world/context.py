@@ -8,6 +8,7 @@ from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.animal import Animal, RotatingAnimal
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.event_queue import EventQueue
+from cuesta.simulator.world.group_traffic import GroupMessageLog
 from cuesta.simulator.world.layout import CellLayout, CollarLayout
 from cuesta.simulator.world.randomness import create_stream
 from cuesta.simulator.world.results import RadioUse
@@ -27,6 +28,7 @@ class CellContext:
         self.region = REGIONS[scenario.radio.region]
         self.events = EventQueue(start_s=0 - scenario.warmup_s)
         self.radio_use = RadioUse()
+        self.group_messages = GroupMessageLog()
         self.clock_stream = self.create_stream("clocks")
         self.rollout = RolloutTracker(layout, edits, self.events)
         loops_by_herd = {(edit.ranch_id, edit.herd_id): edit.loop for edit in edits if edit.loop}

@@ -22,6 +22,7 @@ from cuesta.protocol.bursts import MIN_REPORT_GAP_MS
 from cuesta.protocol.fragment import PORT, POWER_REDUCTION_DB
 from cuesta.protocol.report import MAX_PROTOCOL_1_REPORT_BYTES, MAX_REPORT_BYTES
 from cuesta.protocol.slots import find_slot_start_ms
+from cuesta.protocol.v3.collar import Protocol3Collar
 from cuesta.simulator.world.air import UplinkSignal
 from cuesta.simulator.world.collar_application import CollarApplication
 from cuesta.simulator.world.context import CellContext
@@ -122,7 +123,8 @@ class EndDevice:
         self.receiver = Receiver(context.radio_use)
         self._member: GroupMember | None = None
         self.logger: RadioLogger | None = None
-        if (firmware := self._application.firmware).capabilities.groups:
+        firmware = self._application.firmware
+        if isinstance(firmware, Protocol3Collar) and firmware.capabilities.groups:
             self._member = GroupMember(context, firmware)
             self.logger = RadioLogger(layout.dev_eui, firmware.capabilities.max_downlink_bytes)
         self._charged_until_s = max(
@@ -142,8 +144,8 @@ class EndDevice:
 
     @property
     def group_address(self) -> int | None:
-        membership = self._application.firmware.flash.membership
-        return membership.group.address if membership else None
+        group = self._member.group if self._member else None
+        return group.address if group else None
 
     def charge_service_time(self) -> None:
         """Add the time in service that has passed since the previous call."""
@@ -259,8 +261,10 @@ class EndDevice:
             self._budget.record_transmission(time_s, airtime_s, frequency_hz)
         eirp_dbm = self._region.device_eirp_dbm - POWER_REDUCTION_DB * application.firmware.is_low_power
         signal = UplinkSignal(time_s, time_s + airtime_s, frequency_hz, data_rate, self.links, eirp_dbm)
-        report = repeated.report if repeated else application.pop_reported_state()
-        transmission = Transmission(self._layout.dev_eui, signal, uplink, report)
+        report, flags = application.pop_reading()
+        transmission = Transmission(
+            self._layout.dev_eui, signal, uplink, repeated.report if repeated else report
+        )
         self._unanswered_transmission = transmission if uplink.repetition_count else None
         self._rollout.record_transmission(self._layout.dev_eui, is_in_burst=burst is not None)
         if application.is_in_coverage():
@@ -270,7 +274,6 @@ class EndDevice:
         self._uplink_start_s = time_s
         intended_start_s = time_s - burst.clock_error_s if burst else time_s
         if self.logger:
-            flags = application.pop_report_flags()
             flags |= UplinkFlag.IN_BURST if burst else 0
             flags |= 0 if is_regular else UplinkFlag.MAC_REQUESTED
             self.logger.record_uplink(intended_start_s, last_window_s - signal.end_s, flags)

@@ -1,36 +1,51 @@
 """Decides which firmware and clock each collar has, independently of all other random draws."""
 
+from typing import Literal
+
 from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.tags import derive_collar_key
+from cuesta.protocol.v3.collar import Protocol3Collar
+from cuesta.protocol.v3.signatures import derive_signing_key
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.layout import CollarLayout
 from cuesta.simulator.world.randomness import create_stream, draw_event
 
 
-def create_firmware(scenario: Scenario, layout: CollarLayout, fleet_key: bytes) -> Collar:
+def draw_protocol(scenario: Scenario, dev_eui: str) -> Literal[1, 2, 3]:
     settings = scenario.collar
-    stream = create_stream(scenario.seed, "firmware", layout.dev_eui)
-    key = layout.key or derive_collar_key(fleet_key, layout.dev_eui)
-    if stream.random() < settings.protocol_1_fraction:
-        collar = Collar(layout.dev_eui, key)
-    else:
-        has_groups = settings.group_fraction > 0 and draw_event(
-            create_stream(scenario.seed, "groups", layout.dev_eui), settings.group_fraction
-        )
-        capabilities = Capabilities(
-            library_size=settings.library_size,
-            plan_size=settings.plan_size,
-            max_downlink_bytes=settings.max_downlink_bytes,
-            handover=settings.handover,
-            slotted_uplinks=settings.slotted_uplinks,
-            short_reports=settings.short_reports,
-            timed_hints=settings.timed_hints,
-            corrections=has_groups,
-            groups=has_groups,
-        )
-        collar = Collar(layout.dev_eui, key, capabilities)
-    if stream.random() < settings.invalid_clock_fraction and collar.is_protocol_2:
+
+    def is_in_share(label: str, fraction: float) -> bool:
+        return fraction > 0 and draw_event(create_stream(scenario.seed, label, dev_eui), fraction)
+
+    if is_in_share("firmware", settings.protocol_1_fraction):
+        return 1
+    return 3 if is_in_share("groups", settings.group_fraction) else 2
+
+
+def create_firmware(scenario: Scenario, layout: CollarLayout, fleet_key: bytes) -> Collar:
+    settings, dev_eui = scenario.collar, layout.dev_eui
+    key = layout.key or derive_collar_key(fleet_key, dev_eui)
+    protocol = draw_protocol(scenario, dev_eui)
+    capabilities = Capabilities(
+        library_size=settings.library_size,
+        plan_size=settings.plan_size,
+        max_downlink_bytes=settings.max_downlink_bytes,
+        handover=settings.handover,
+        slotted_uplinks=settings.slotted_uplinks,
+        short_reports=settings.short_reports,
+        timed_hints=settings.timed_hints,
+        corrections=protocol == 3,
+        groups=protocol == 3,
+    )
+    collar = (
+        Protocol3Collar(dev_eui, key, derive_signing_key(fleet_key).public_key, capabilities)
+        if protocol == 3
+        else Collar(dev_eui, key, capabilities if protocol == 2 else None)
+    )
+    stream = create_stream(scenario.seed, "firmware", dev_eui)
+    stream.random()  # This draw has decided on protocol 1.
+    if stream.random() < settings.invalid_clock_fraction and protocol > 1:
         collar.clock_offset_s = None
     elif stream.random() < settings.wrong_clock_fraction:
         collar.clock_offset_s = settings.wrong_clock_offset_s

@@ -7,6 +7,7 @@ from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import Point
 from cuesta.protocol.handover import MAX_FIX_ERROR_M, MIN_FIX_ERROR_M, is_beyond_margin
 from cuesta.protocol.report import Containment
+from cuesta.protocol.v3.collar import Protocol3Collar
 from cuesta.simulator.world.animal import Animal
 from cuesta.simulator.world.context import CellContext
 
@@ -69,5 +70,8 @@ class GpsReceiver:
             # This is the earliest time at which the animal can have passed the margin.
             self._margin_passed_s = self._fix_time_s
         is_stimulated = self._was_contained and self._collar.enforcer.containment is Containment.ESCAPED
+        if is_stimulated and isinstance(self._collar, Protocol3Collar):
+            for is_pulse in (False, True):  # The animal has ignored a cue, and then a pulse.
+                self._collar.give_stimulus(is_pulse)
         counts.walking_stimulus_count += is_stimulated and self._has_started_handover and animal.is_walking
         self._fix_time_s = time_s

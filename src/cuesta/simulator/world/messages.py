@@ -25,6 +25,7 @@ class ReportedState(NamedTuple):
     containment: Containment | None = None  # This is None if the report has no active version.
     run_number: int = 0  # This increases with each change of the reported containment.
     is_faulty: bool = False  # The payload is forged or random, so the backend may believe or discard it.
+    escape_count: int | None = None  # Only protocol 3 has it. It rises at each escape and each return.
 
 
 class Webhook(Struct, frozen=True, gc=False):

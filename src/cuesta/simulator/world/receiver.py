@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from math import inf
 
 from cuesta.lorawan.regions import Channel
+from cuesta.protocol.bursts import GroupWindow
 from cuesta.simulator.world.interference import Signal
 from cuesta.simulator.world.results import RadioUse
 
@@ -19,7 +20,7 @@ class ListeningWindow:
     start_s: float  # The collar expects a preamble to start at this time.
     channel: Channel
     tolerance_s: float = CLASS_A_TOLERANCE_S
-    frame_counters: range | None = None  # Only a group window has them.
+    group_window: GroupWindow | None = None  # This is None for RX1 and RX2.
     frame_end_s: float = -inf  # A frame keeps the receiver on until its end, even if it is then lost.
     is_cancelled: bool = False
     has_decoded_frame: bool = False
@@ -59,7 +60,7 @@ class Receiver:
     def detect_group_frame(self, signal: Signal) -> ListeningWindow | None:
         """Return the group window in which the receiver detects the preamble of `signal`, if any."""
         window = self._find_window(signal)
-        if window is None or window.frame_counters is None:
+        if window is None or window.group_window is None:
             return None
         window.frame_end_s = max(window.frame_end_s, signal.end_s)
         return window
@@ -67,7 +68,7 @@ class Receiver:
     def cancel_windows(self, time_s: float, *, includes_group_windows: bool) -> None:
         """Cancel the windows after `time_s`, at which a frame was decoded."""
         for window in self._windows:
-            if window.start_s > time_s and (includes_group_windows or window.frame_counters is None):
+            if window.start_s > time_s and (includes_group_windows or window.group_window is None):
                 window.is_cancelled = True
 
     def _find_window(self, signal: Signal) -> ListeningWindow | None:

@@ -177,14 +177,13 @@ class RolloutTracker:
             collar.is_protocol_1 = is_protocol_1
             collar.has_groups = has_groups
 
-    def record_fragment(
-        self, dev_eui: str, version: int, fragment_count: int, *, is_multicast: bool = False
-    ) -> None:
+    def record_fragment(self, dev_eui: str, version: int, fragment_count: int, *, is_multicast: bool) -> None:
+        """`fragment_count` is that of the body by unicast."""
         collar = self._collars[dev_eui]
-        collar.fragment_counts[version] = fragment_count
+        # The last fragment may bring only a checksum or a due notice.
+        collar.fragment_counts[version] = max(collar.fragment_counts.get(version, 0), fragment_count)
         collar.started.raise_version(version, self._events.time_s)
-        if version:
-            self.record_outcome(dev_eui, UplinkOutcome.FRAGMENT_RECEIVED)
+        self.record_outcome(dev_eui, UplinkOutcome.FRAGMENT_RECEIVED)
         if is_multicast and version not in collar.group_versions:
             collar.group_versions += (version,)
 
@@ -320,7 +319,7 @@ class RolloutTracker:
             has_groups=collar.has_groups,
             has_group_fragment=version in collar.group_versions,
             first_report_at_s=collar.delays.get_next_uplink_time(progress.saved_at_s),
-            first_fragment_at_s=collar.started.get_first_time(version),
+            first_fragment_at_s=min(collar.started.get_first_time(version), complete_at_s),
             complete_at_s=complete_at_s,
             delay_cause=_find_delay_cause(collar, progress, complete_at_s, min(end_s, self._events.time_s)),
         )
