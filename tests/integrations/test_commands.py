@@ -31,6 +31,7 @@ async def run_command(dialect, server, command, *options, key=API_KEY):
         "CUESTA_NETWORK_SERVER": dialect,
         "CUESTA_NETWORK_SERVER_URL": server.url,
         "CUESTA_NETWORK_SERVER_KEY": key,
+        "CUESTA_GROUP_DELIVERY": str(dialect == "tts"),  # The mock of ChirpStack has no broker.
     }
     arguments = [
         command,

@@ -14,8 +14,8 @@ from cuesta.protocol.report import NO_TRANSFER, TransferState
 from cuesta.reconciler.groups.demand import Need
 from cuesta.reconciler.groups.formation import Formation
 from cuesta.reconciler.groups.frame_choice import choose_fragment
-from cuesta.reconciler.groups.roster import GroupState
 from cuesta.reconciler.groups.sender import GroupSender
+from cuesta.reconciler.groups.sessions import GroupSessions
 from cuesta.reconciler.settings import EncodingName
 from cuesta.reconciler.transfers.delivery import Delivery
 from cuesta.simulator.in_process import EPOCH
@@ -42,18 +42,6 @@ def plan_implied_handover(fingerprint, max_payload_bytes=24):
     )
 
 
-def test_members_with_different_implied_predecessors_share_no_checksum():
-    plans = [plan_implied_handover(fingerprint) for fingerprint in (1, 2, 2)]
-    assert plans[0].encoded == plans[1].encoded
-
-    def list_named_plans(fragment_index):
-        needs = [Need(None, None, plan, (fragment_index,), 1.0, False) for plan in plans]
-        return [need.plan for need in choose_fragment(needs).needs]
-
-    assert list_named_plans(0) == plans
-    assert list_named_plans(plans[0].transfer.fragment_count - 1) == plans[1:]
-
-
 def test_checksum_of_a_started_transfer_follows_the_predecessor_of_a_member(herd, monkeypatch):
     fingerprints = iter([1, 2])
     monkeypatch.setattr(
@@ -61,8 +49,8 @@ def test_checksum_of_a_started_transfer_follows_the_predecessor_of_a_member(herd
         lambda collar, target, encoding, limit: plan_implied_handover(next(fingerprints), limit),
     )
     collar = herd.collars[0]
-    collar.max_fragment_bytes = 24
     delivery = Delivery(collar, Assignment(3, create_paddock(1)), EncodingName.DELTA)
+    delivery.set_payload_limit(24)
     transfer = delivery.plan.transfer
     collar.progress = structs.replace(NO_TRANSFER, state=TransferState.RECEIVING, transfer=transfer, bitmap=1)
     delivery.apply_progress(None, collar.uplink_at)
@@ -70,49 +58,21 @@ def test_checksum_of_a_started_transfer_follows_the_predecessor_of_a_member(herd
     assert delivery.plan.compute_checksum(KEY, collar.record.dev_eui) == expected
 
 
-def test_untrusted_key_sends_no_frame_while_its_retirement_is_unsaved(herd, monkeypatch):
-    monkeypatch.setattr(Formation, "plan_regrouping", lambda *_: ())
-    frames = []
-    monkeypatch.setattr(herd.run.cell, "send_multicast_frame", lambda frame: frames.append(frame) or True)
-    assign_fence(herd)
-    herd.run.advance(SETTLED_S + 1)
-    frames.clear()
-    collar = herd.collars[0]
-    address = herd.roster.members[collar.record.dev_eui].membership.group.address
-    herd.change_record(collar, herd_id="")
-    herd.run.advance(SETTLED_S + 600)
-    assert {frame.session.address for frame in frames} == herd.roster.groups.keys() - {address}
+def test_members_leave_a_retired_group_although_the_network_refuses_new_sessions(herd, monkeypatch):
+    monkeypatch.setattr(
+        GroupSessions, "record_periods", lambda *_: herd.reconciler.groups.record_session_failure(herd.now)
+    )
+    herd.reconciler.groups.update_groups(RanchGroups((), 0))
+    assert not any(herd.advance(-1).list_labels())
+    assert herd.roster.groups
 
 
-def test_untrusted_key_is_in_no_setup_while_its_retirement_is_unsaved(herd):
-    collar = herd.collars[0]
-    collar.status = structs.replace(collar.status, group_label=0)
-    assert herd.reconciler.groups.apply_report(collar, "", collar.uplink_at)
-    herd.change_record(collar, herd_id="")
-    assert herd.reconciler.groups.apply_report(collar, "", collar.uplink_at) is None
-
-
-def test_members_delete_a_retired_key_although_the_network_refuses_new_sessions(herd, monkeypatch):
-    def refuse_session(state):
-        if state.needs_session:
-            herd.reconciler.groups.record_session_failure(EPOCH + herd.run.cell.time_s)
-
-    monkeypatch.setattr(GroupState, "record_session", refuse_session)
-    state = next(iter(herd.roster.groups.values()))
-    retired, *others = [collar for _, collar in herd.roster.iterate_collars(state)]
-    herd.change_record(retired, herd_id="")
-    herd.run.advance(-1)
-    assert {collar.status.group_label for collar in others} == {0}
-
-
-def test_members_delete_a_retired_key_although_the_owner_keeps_changing(herd):
-    state = next(iter(herd.roster.groups.values()))
-    retired, *others = state.record.dev_euis
-    herd.change_record(herd.roster.collars[retired], herd_id="")
+def test_members_leave_a_retired_group_although_the_owner_keeps_changing(herd):
+    herd.reconciler.groups.update_groups(RanchGroups((), 0))
     for time_s in range(SETTLED_S + 450, 0, 450):
         herd.change_owner()
         herd.run.advance(time_s)
-    assert {herd.roster.collars[dev_eui].status.group_label for dev_eui in others} == {0}
+    assert not any(herd.list_labels())
 
 
 def test_unicast_delivers_while_no_owner_lasts_long_enough_to_form_groups():
@@ -128,9 +88,9 @@ def test_a_change_of_owner_during_a_burst_delays_its_members_by_at_most_one_cycl
     herd = Herd()
     herd.run.advance(0)
     assign_fence(herd)
-    schedule = next(iter(herd.roster.groups.values())).group.schedule
-    round_index = schedule.find_next_round(round(1000 * (EPOCH + 20)))
-    window = schedule.list_windows(round_index + -round_index % ROUNDS_PER_CYCLE)[0]
+    group = next(iter(herd.roster.groups.values())).group
+    round_index = group.schedule.find_next_round(round(1000 * (EPOCH + 20)))
+    window = group.list_windows(round_index + -round_index % ROUNDS_PER_CYCLE)[0]
     herd.run.advance(changed_s := window.start_ms / 1000 - EPOCH - lead_s)
     assert any(each.uplink_at > EPOCH + changed_s - 5 for each in herd.collars)
     herd.change_owner()
@@ -161,7 +121,7 @@ def test_edit_of_many_groups_is_reserved_in_several_calls(herd, monkeypatch):
     now = EPOCH + SETTLED_S
     for call_count in (1, 2):
         assert groups.wakeup_at <= now
-        groups.fill_windows(0, now)
+        groups.fill_windows(now)
         assert len(states) == call_count
     assert set(states) == set(herd.roster.groups.values())
 

@@ -7,7 +7,7 @@ from cuesta.protocol.bursts import ROUNDS_PER_CYCLE
 from cuesta.protocol.fence import NO_FENCE, Assignment
 from cuesta.simulator.in_process import EPOCH
 from cuesta.simulator.world.network_server.multicast import MulticastScheduler
-from tests.reconciler.test_groups import COLLAR_COUNT, SETTLED_S, Herd
+from tests.reconciler.test_groups import COLLAR_COUNT, SETTLED_S, Herd, find_idle_burst_s, record_frames
 
 
 def remove_gps(herd):
@@ -15,22 +15,9 @@ def remove_gps(herd):
         gateway.layout = replace(gateway.layout, gps_time_error_s=None)
 
 
-def record_frames(herd):
-    frames = []
-    send_frame = herd.run.cell.send_multicast_frame
-    herd.run.cell.send_multicast_frame = lambda frame: frames.append(frame) or send_frame(frame)
-    return frames
-
-
 def assign_release(herd):
     for collar in herd.collars:
         herd.change_record(collar, assignments=(Assignment(1, NO_FENCE),))
-
-
-def find_idle_burst_s(herd, earliest_s):
-    schedule = next(iter(herd.roster.groups.values())).group.schedule
-    round_index = schedule.find_next_round(round(1000 * (EPOCH + earliest_s)))
-    return schedule.get_start_ms(round_index + -round_index % ROUNDS_PER_CYCLE) / 1000 - EPOCH
 
 
 @pytest.mark.parametrize("dialect", ["tts", "chirpstack"])

@@ -8,10 +8,12 @@ import pytest
 from msgspec import structs
 
 from benchmarks.in_process import finish_run
-from cuesta.protocol.bursts import MAX_LISTEN_DELAY_MS
+from cuesta.protocol.bursts import MAX_LISTEN_DELAY_MS, ROUNDS_PER_CYCLE
 from cuesta.protocol.capabilities import GROUP_CAPABILITIES
 from cuesta.protocol.fence import NO_FENCE, Assignment
+from cuesta.protocol.group import Membership, build_setup_payload
 from cuesta.protocol.group_records import RanchGroups
+from cuesta.protocol.v3.group_frames import divide_message
 from cuesta.reconciler.groups.burst_layout import BurstLayout
 from cuesta.reconciler.groups.demand import GroupDemand
 from cuesta.reconciler.ranch import RanchReconciler
@@ -22,8 +24,9 @@ from cuesta.simulator.report.summary import build_report
 from cuesta.simulator.run.deployment import describe_network
 from cuesta.simulator.world.edit_plan import plan_edits
 from cuesta.simulator.world.layout import build_layout
+from tests.protocol.test_groups import GROUP as SHARED_KEY_GROUP
 from tests.reconciler.harness import Ranch
-from tests.support.fences import build_payloads
+from tests.support.fences import KEY, build_payloads
 from tests.support.world import load_small_scenario
 
 COLLAR_COUNT = 40
@@ -38,6 +41,7 @@ class Herd:
         self.edits = plan_edits(self.scenario)
         self.settings = replace(DeliverySettings(**describe_network(self.scenario)), **options)
         self.run = CellRun(self.scenario, build_layout(self.scenario)[0], self.edits, self.settings)
+        self._firmwares = FIRMWARES
         (self.reconciler,) = self.run.reconcilers.values()
         self.roster = self.reconciler.groups.roster
         self.collars = list(self.roster.collars.values())
@@ -46,6 +50,17 @@ class Herd:
         self.run.advance(until_s)
         return self
 
+    @property
+    def now(self):
+        return EPOCH + self.run.cell.time_s
+
+    @property
+    def firmwares(self):
+        return [self.get_firmware(collar.record.dev_eui) for collar in self.collars]
+
+    def get_firmware(self, dev_eui):
+        return self._firmwares[dev_eui]
+
     def list_labels(self):
         return [collar.status.group_label for collar in self.roster.collars.values()]
 
@@ -53,12 +68,14 @@ class Herd:
         self.reconciler.update_collar(structs.replace(collar.record, **changes))
         self.reload_groups()
 
-    def reload_groups(self, last_version=0):
+    def reload_groups(self):
         records = tuple(state.record for state in self.roster.groups.values())
-        self.reconciler.groups.update_groups(RanchGroups(records, last_version))
+        self.reconciler.groups.update_groups(RanchGroups(records, 0))
 
     def change_owner(self):
-        records = tuple(state.record for state in self.roster.groups.values())
+        records = tuple(
+            structs.replace(state.record, session_periods=state.sessions.periods) for state in self.roster.groups.values()
+        )
         self.reconciler.downlinks.cancel_unwritten()
         self.reconciler = RanchReconciler(self.settings)
         self.run.reconcilers = dict.fromkeys(self.run.reconcilers, self.reconciler)
@@ -75,6 +92,19 @@ class Herd:
         report = build_report(self.scenario, [result], wall_time_s=0, settings={})
         assert report.unconfirmed_count == report.duty_cycle_violation_count == 0
         return report
+
+
+def record_frames(herd):
+    frames = []
+    send_frame = herd.run.cell.send_multicast_frame
+    herd.run.cell.send_multicast_frame = lambda frame: frames.append(frame) or send_frame(frame)
+    return frames
+
+
+def find_idle_burst_s(herd, earliest_s):
+    schedule = next(iter(herd.roster.groups.values())).group.schedule
+    round_index = schedule.find_next_round(round(1000 * (EPOCH + earliest_s)))
+    return schedule.get_start_ms(round_index + -round_index % ROUNDS_PER_CYCLE) / 1000 - EPOCH
 
 
 @pytest.mark.parametrize(
@@ -105,11 +135,15 @@ def test_no_group_is_formed_where_none_can_work(overrides, options):
     assert not any(herd.list_labels())
 
 
-def test_no_collar_gets_a_shared_key_by_default():
-    herd = Herd(group_delivery=DeliverySettings().group_delivery)
-    assert herd.deliver_edit().groups.assignment_count == 0
-    assert not herd.roster.groups
-    assert not any(herd.list_labels())
+def test_member_of_a_group_with_a_shared_key_is_told_to_leave():
+    ranch = Ranch()
+    collar = ranch.add_collar(capabilities=GROUP_CAPABILITIES)
+    collar.receive_downlink(build_setup_payload(KEY, collar.dev_eui, Membership(SHARED_KEY_GROUP, 0)), ranch.now)
+    assert collar.flash.membership
+    for _ in range(20):
+        ranch.exchange(collar)
+    assert collar.flash.membership is None
+    assert not ranch.reconciler.groups.roster.groups
 
 
 def test_members_that_hear_no_frame_leave_and_get_the_fence_by_unicast(monkeypatch):
@@ -142,22 +176,57 @@ def test_ranch_with_poor_clocks_leaves_its_groups():
     assert not any(herd.list_labels())
 
 
-@pytest.mark.parametrize("change", ["departure", "retirement", "new_key"])
-def test_group_key_is_replaced_when_a_member_can_have_disclosed_it(change):
-    herd = Herd()
-    herd.run.advance(SETTLED_S)
-    collar = herd.collars[0]
-    old_key = herd.roster.members[collar.record.dev_eui].membership.group.key
-    other_keys = {state.group.key for state in herd.roster.groups.values()} - {old_key}
+def list_group_keys(herd):
+    return {herd.roster.find_joined_member(collar).membership.group.key for collar in herd.collars[1:]}
+
+
+@pytest.mark.parametrize("change", ["departure", "retirement"])
+def test_group_stays_in_service_when_a_member_leaves(change):
+    herd = Herd().advance(SETTLED_S)
+    keys = list_group_keys(herd)
     if change == "departure":
-        herd.reconciler.remove_collar(collar.record.dev_eui)
-        herd.reload_groups()
+        herd.reconciler.remove_collar(herd.collars[0].record.dev_eui)
     else:
-        herd.change_record(collar, **({"herd_id": ""} if change == "retirement" else {"key": bytes(16)}))
-    herd.run.advance(-1)
-    keys = {herd.roster.find_joined_member(each).membership.group.key for each in herd.collars[1:]}
-    assert old_key not in keys
-    assert other_keys < keys
+        herd.change_record(herd.collars[0], herd_id="")
+    herd.advance(-1)
+    assert list_group_keys(herd) == keys
+    frames = record_frames(herd)
+    for collar in herd.collars[1:]:
+        herd.change_record(collar, assignments=(Assignment(1, herd.edits[0].fence),))
+    herd.advance(450)
+    assert [firmware.flash.active.version for firmware in herd.firmwares] == [0] + [1] * (COLLAR_COUNT - 1)
+    assert len(frames) < COLLAR_COUNT / 2
+
+
+@pytest.mark.parametrize("change", ["new_key", "forgery_after_retirement"])
+def test_group_key_is_replaced_when_a_thief_can_have_it(change):
+    herd = Herd().advance(SETTLED_S)
+    collar = herd.collars[0]
+    state = herd.roster.get_state(herd.roster.members[collar.record.dev_eui])
+    other_keys = list_group_keys(herd) - {state.group.key}
+    if change == "new_key":
+        herd.change_record(collar, key=bytes(16))
+    else:
+        herd.change_record(collar, herd_id="")
+        member = next(member for member, _ in herd.roster.iterate_collars(state))
+        forged_payload = divide_message(bytes(10)).build_payload(0)
+        assert herd.get_firmware(member.dev_eui).receive_group_frame(forged_payload, herd.now)
+    herd.advance(-1)
+    assert state.group.key not in list_group_keys(herd)
+    assert other_keys < list_group_keys(herd)
+
+
+def test_late_collar_takes_a_free_slot_of_an_existing_group():
+    herd = Herd()
+    late_collar = herd.collars[0]
+    herd.reconciler.remove_collar(late_collar.record.dev_eui)
+    previous_records = [state.record for state in herd.advance(-5000).roster.groups.values()]
+    herd.reconciler.update_collar(late_collar.record)
+    assert herd.deliver_edit().groups.assignment_count == COLLAR_COUNT
+    records = [state.record for state in herd.roster.groups.values()]
+    assert [record.group for record in records] == [record.group for record in previous_records]
+    for record, previous in zip(records, previous_records, strict=True):
+        assert record.dev_euis[: len(previous.dev_euis)] == previous.dev_euis
 
 
 def test_split_herd_is_regrouped_while_its_old_groups_still_serve_it():
@@ -172,15 +241,6 @@ def test_split_herd_is_regrouped_while_its_old_groups_still_serve_it():
         (each.record.herd_id, herd.roster.find_joined_member(each).membership.group) for each in herd.collars
     }
     assert len(groups) == len({group for _, group in groups}) == 2
-
-
-def test_group_is_replaced_before_its_key_runs_out_of_versions():
-    herd = Herd()
-    herd.run.advance(SETTLED_S)
-    herd.reload_groups(last_version=5500)
-    *_, regrouping = herd.reconciler.groups.plan_regrouping(EPOCH, Random(1))
-    assert sum(len(record.dev_euis) for record in regrouping.new_records) == COLLAR_COUNT
-    assert {record.group.max_version for record in regrouping.new_records} == {11_500}
 
 
 def test_penned_member_never_takes_the_fence_of_its_herd():
@@ -245,7 +305,7 @@ def test_member_whose_uplink_must_stay_unanswered_gets_no_group_frame():
     member = state.members[0]
     collar = herd.roster.collars[member.dev_eui]
     delivery = Delivery(collar, Assignment(1, NO_FENCE), DeliverySettings().encoding)
-    demand = GroupDemand(state, {member.dev_eui: delivery})
+    demand = GroupDemand(state, herd.roster, {member.dev_eui: delivery})
     window_at = collar.uplink_at + 8
     assert demand.find_transfer(member, window_at)
     delivery.retry_at = collar.uplink_at + 1

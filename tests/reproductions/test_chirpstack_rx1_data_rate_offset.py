@@ -29,6 +29,7 @@ def find_violations(cluster, is_control=IS_CONTROL):
         f"{offset}\nrx2_dr = 3\n"
     )
     variables = {
+        "CUESTA_GROUP_DELIVERY": "false",
         "CUESTA_NETWORK_SERVER": "chirpstack",
         "CUESTA_NETWORK_SERVER_URL": cluster.mock.url,
         "CUESTA_NETWORK_SERVER_KEY": "mock",

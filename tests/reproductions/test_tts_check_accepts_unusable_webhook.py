@@ -40,6 +40,7 @@ class Handler(MockHandler):
 
 def run_command(url, *arguments):
     variables = {
+        "CUESTA_GROUP_DELIVERY": "false",
         "CUESTA_NETWORK_SERVER": "tts",
         "CUESTA_NETWORK_SERVER_URL": url,
         "CUESTA_NETWORK_SERVER_KEY": "NNSXS.mock",

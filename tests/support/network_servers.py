@@ -31,6 +31,8 @@ class FakeTts:
         self.skips_payload_crypto = False
         self.application_rights = [
             "RIGHT_APPLICATION_DEVICES_READ",
+            "RIGHT_APPLICATION_DEVICES_WRITE",
+            "RIGHT_APPLICATION_DEVICES_WRITE_KEYS",
             "RIGHT_APPLICATION_TRAFFIC_READ",
             "RIGHT_APPLICATION_TRAFFIC_DOWN_WRITE",
         ]

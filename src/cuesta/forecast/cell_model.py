@@ -18,8 +18,10 @@ from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import Fence, Point, convert_to_degrees
 from cuesta.protocol.flash import Flash
+from cuesta.protocol.v3.collar import Protocol3Collar
+from cuesta.protocol.v3.signatures import derive_signing_key
 from cuesta.reconciler.links.survey import LinkCounts, sum_counts
-from cuesta.simulator.in_process import CellRun
+from cuesta.simulator.in_process import FLEET_KEY, CellRun
 from cuesta.simulator.scenario import EditWave, NetworkServerSettings, RadioSettings, Scenario
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.fence_shapes import SQUARE_METRES_PER_HECTARE, draw_new_ring
@@ -175,7 +177,7 @@ class CellModel:
                 losses_db.append(self.predict_loss_db(herd, new_gateway))
             collars = []
             for capabilities in _list_effective_capabilities(herd):
-                firmware = Collar(f"{next(serials):016X}", _KEY, capabilities)
+                firmware = _create_firmware(f"{next(serials):016X}", capabilities)
                 firmware.flash = Flash(library=herd.held_fences[: firmware.capabilities.library_size])
                 # A stream of its own keeps a collar's other links the same beside a new gateway.
                 stream = create_stream(scenario.seed, firmware.dev_eui)
@@ -201,10 +203,16 @@ class CellModel:
         return CellLayout(0, Projection.from_degrees(*_ORIGIN), list(ranches.values()))
 
 
+def _create_firmware(dev_eui: str, capabilities: Capabilities | None) -> Collar:
+    if capabilities and capabilities.is_protocol_3:
+        return Protocol3Collar(dev_eui, _KEY, derive_signing_key(FLEET_KEY).public_key, capabilities)
+    return Collar(dev_eui, _KEY, capabilities)
+
+
 def _list_effective_capabilities(herd: ObservedHerd) -> list[Capabilities | None]:
     """Leave the groups capability to only as many collars as hear group frames in the real herd."""
     member_count = round(len(herd.capabilities) * fmean(each.has_heard_group for each in herd.observations))
-    capable_indices = [index for index, each in enumerate(herd.capabilities) if each and each.groups]
+    capable_indices = [index for index, each in enumerate(herd.capabilities) if each and each.has_signed_groups]
     excess_indices = set(capable_indices[member_count:])
     return [
         replace(each, groups=False) if each and index in excess_indices else each
@@ -218,10 +226,8 @@ def _install_memberships(run: CellRun, layout: CellLayout) -> None:
         members = run.reconcilers[ranch.ranch_id].groups.roster.members
         for herd in ranch.herds:
             for collar in herd.collars:
-                if collar.firmware and (member := members.get(collar.dev_eui)):
-                    collar.firmware.flash = replace_fields(
-                        collar.firmware.flash, membership=member.membership
-                    )
+                if isinstance(collar.firmware, Protocol3Collar) and (member := members.get(collar.dev_eui)):
+                    collar.firmware.membership = member.membership
 
 
 def _count_channels(ranches: Sequence[ObservedRanch]) -> int:

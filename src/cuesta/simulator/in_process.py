@@ -40,7 +40,7 @@ from cuesta.simulator.world.results import PredictedTimes
 
 EPOCH = 1_800_000_000
 
-_FLEET_KEY = bytes(32)
+FLEET_KEY = bytes(32)
 _PARSERS = {"tts": tts_webhook.parse_webhook, "chirpstack": chirpstack_webhook.parse_webhook}
 
 
@@ -49,7 +49,7 @@ class CellRun:
         self, scenario: Scenario, layout: CellLayout, edits: list[PlannedEdit], settings: DeliverySettings
     ) -> None:
         gateways = GatewayTable(settings)
-        self.cell = Cell(scenario, layout, edits, _FLEET_KEY, EPOCH)
+        self.cell = Cell(scenario, layout, edits, FLEET_KEY, EPOCH)
         self.reconcilers = {
             ranch.ranch_id: RanchReconciler(settings, RanchGateways(gateways), Keyring(_FLEET_KEY))
             for ranch in layout.ranches
@@ -230,7 +230,7 @@ class CellRun:
 
 
 def _build_record(collar: CollarLayout, herd_id: str) -> CollarRecord:
-    key = collar.key or derive_collar_key(_FLEET_KEY, collar.dev_eui)
+    key = collar.key or derive_collar_key(FLEET_KEY, collar.dev_eui)
     return CollarRecord(
         collar.dev_eui,
         key,
