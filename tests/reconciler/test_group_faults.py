@@ -11,9 +11,6 @@ from cuesta.protocol.fragment import plan_move_list
 from cuesta.protocol.group_records import RanchGroups
 from cuesta.protocol.move_list import MoveList
 from cuesta.protocol.report import NO_TRANSFER, TransferState
-from cuesta.reconciler.groups.demand import Need
-from cuesta.reconciler.groups.formation import Formation
-from cuesta.reconciler.groups.frame_choice import choose_fragment
 from cuesta.reconciler.groups.sender import GroupSender
 from cuesta.reconciler.groups.sessions import GroupSessions
 from cuesta.reconciler.settings import EncodingName

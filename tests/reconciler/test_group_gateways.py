@@ -3,9 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from cuesta.protocol.bursts import ROUNDS_PER_CYCLE
 from cuesta.protocol.fence import NO_FENCE, Assignment
-from cuesta.simulator.in_process import EPOCH
 from cuesta.simulator.world.network_server.multicast import MulticastScheduler
 from tests.reconciler.test_groups import COLLAR_COUNT, SETTLED_S, Herd, find_idle_burst_s, record_frames
 

@@ -114,7 +114,9 @@ def test_unicast_delivers_while_a_forger_takes_every_window(forgery):
     def forge_payload():
         if forgery == "other_message":
             return divide_message(next(numbers).to_bytes(100)).build_payload(0)
-        return encode_group_frame(genuine._replace(fragment_index=next(numbers) % 16, data=bytes(len(genuine.data))))
+        return encode_group_frame(
+            genuine._replace(fragment_index=next(numbers) % 16, data=bytes(len(genuine.data)))
+        )
 
     rollout.herd.run.cell.send_multicast_frame = lambda frame: True
     for round_count in range(2, 20):

@@ -41,7 +41,6 @@ class Herd:
         self.edits = plan_edits(self.scenario)
         self.settings = replace(DeliverySettings(**describe_network(self.scenario)), **options)
         self.run = CellRun(self.scenario, build_layout(self.scenario)[0], self.edits, self.settings)
-        self._firmwares = FIRMWARES
         (self.reconciler,) = self.run.reconcilers.values()
         self.roster = self.reconciler.groups.roster
         self.collars = list(self.roster.collars.values())
@@ -59,7 +58,7 @@ class Herd:
         return [self.get_firmware(collar.record.dev_eui) for collar in self.collars]
 
     def get_firmware(self, dev_eui):
-        return self._firmwares[dev_eui]
+        return self.run.cell._radio._devices[dev_eui]._application.firmware
 
     def list_labels(self):
         return [collar.status.group_label for collar in self.roster.collars.values()]
@@ -74,7 +73,8 @@ class Herd:
 
     def change_owner(self):
         records = tuple(
-            structs.replace(state.record, session_periods=state.sessions.periods) for state in self.roster.groups.values()
+            structs.replace(state.record, session_periods=state.sessions.periods)
+            for state in self.roster.groups.values()
         )
         self.reconciler.downlinks.cancel_unwritten()
         self.reconciler = RanchReconciler(self.settings)
@@ -138,10 +138,12 @@ def test_no_group_is_formed_where_none_can_work(overrides, options):
 def test_member_of_a_group_with_a_shared_key_is_told_to_leave():
     ranch = Ranch()
     collar = ranch.add_collar(capabilities=GROUP_CAPABILITIES)
-    collar.receive_downlink(build_setup_payload(KEY, collar.dev_eui, Membership(SHARED_KEY_GROUP, 0)), ranch.now)
+    collar.receive_downlink(
+        build_setup_payload(KEY, collar.dev_eui, Membership(SHARED_KEY_GROUP, 0)), ranch.now
+    )
     assert collar.flash.membership
     for _ in range(20):
-        ranch.exchange(collar)
+        ranch.exchange_frames(collar)
     assert collar.flash.membership is None
     assert not ranch.reconciler.groups.roster.groups
 

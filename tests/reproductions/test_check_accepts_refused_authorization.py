@@ -48,6 +48,7 @@ def find_violations(cluster):
             "network-server",
             "check",
             "collars",
+            "--no-group-delivery",
             "--network-server",
             "tts",
             f"--webhook-token={token}",

@@ -6,6 +6,7 @@ from msgspec import structs
 
 from cuesta.protocol.group_records import GroupRecord, Regrouping
 from cuesta.protocol.v3.membership import SENDER_COUNT, Group
+from cuesta.storage.backups.backup import restore_backup, write_backup
 from cuesta.storage.delivery.changes import load_ranch
 from cuesta.storage.delivery.multicast_groups import (
     delete_retired_group,
@@ -13,7 +14,6 @@ from cuesta.storage.delivery.multicast_groups import (
     save_regrouping,
     save_session_periods,
 )
-from cuesta.storage.backups.backup import restore_backup, write_backup
 from tests.support.simulated_group import SCHEDULE
 from tests.support.storage import COW_1, COW_2, FLEET_KEY, START
 

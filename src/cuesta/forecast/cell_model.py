@@ -212,7 +212,9 @@ def _create_firmware(dev_eui: str, capabilities: Capabilities | None) -> Collar:
 def _list_effective_capabilities(herd: ObservedHerd) -> list[Capabilities | None]:
     """Leave the groups capability to only as many collars as hear group frames in the real herd."""
     member_count = round(len(herd.capabilities) * fmean(each.has_heard_group for each in herd.observations))
-    capable_indices = [index for index, each in enumerate(herd.capabilities) if each and each.has_signed_groups]
+    capable_indices = [
+        index for index, each in enumerate(herd.capabilities) if each and each.has_signed_groups
+    ]
     excess_indices = set(capable_indices[member_count:])
     return [
         replace(each, groups=False) if each and index in excess_indices else each

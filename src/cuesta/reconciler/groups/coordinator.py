@@ -1,7 +1,7 @@
 """A ranch's group delivery. It reacts to records and uplinks, and says when it must run again.
 
 The caller provides the time and the I/O. At `wakeup_at` it calls `take_maintenance`, `fill_windows` and
-`take_lease_requests`. A maintenance pass saves the result of `plan_regrouping`, and creates and deletes multicast sessions.
+`take_lease_requests`. A maintenance pass saves the result of `plan_regrouping`, and updates the sessions.
 """
 
 from collections.abc import Iterator, Mapping

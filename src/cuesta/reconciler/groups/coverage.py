@@ -85,7 +85,7 @@ class Coverage:
         ]
 
     def select_best_covered(self, candidates: Sequence[CollarState] | None = None) -> list[CollarState]:
-        """Return those of `candidates`, or else of the collars, that the gateway with the most collars covers."""
+        """Return those of `candidates`, or else of the collars, that the collars' best gateway covers."""
         gateway_id = max(
             self.gateway_ids,
             key=lambda gateway_id: len(self.select_covered(self._collars, gateway_id)),

@@ -75,7 +75,7 @@ class GroupDemand:
         self._state.may_have_forger |= transfer.has_foreign_frames
 
     def prefers_unicast(self, transfer: MemberTransfer) -> bool:
-        """Return whether few members await the version, and unicast needs no more rounds than their message."""
+        """Return whether few members await the version, and unicast needs no more rounds than a message."""
         if transfer.held_count and not transfer.delivery.has_group_body:
             return False
         version = transfer.delivery.assignment.version

@@ -91,7 +91,7 @@ class Formation:
         return state.sessions.channel == channel
 
     def _has_disclosed_key(self, state: GroupState) -> bool:
-        """A member that needed a new key, or that has left while frames are forged, can be in a thief's hands.
+        """A thief can have a member that needed a new key, or one that has left while frames are forged.
 
         A group key authorizes no fence, so the group stays in service until it has been replaced.
         """
@@ -141,7 +141,7 @@ class Formation:
     def _extend_groups(
         self, records: list[GroupRecord], ungrouped_by_herd: dict[str, list[CollarState]], now: float
     ) -> _Steps[list[GroupRecord]]:
-        """Give the free slots of `records` to collars of the same herd, and remove those from the ungrouped."""
+        """Give free slots of `records` to collars of their herd, which are then no longer ungrouped."""
         extended_records = []
         for record in records:
             yield

@@ -13,7 +13,7 @@ from cuesta.reconciler.groups.messages import OutgoingMessage
 from cuesta.reconciler.groups.roster import CYCLE_S
 
 TYPICAL_LOSS = 0.1  # The share of frames that are lost although their signal is strong enough.
-# The share of frames that are lost on a link that has just lost one. It is higher because loss comes in bursts.
+# The share of frames that are lost on a link that has just lost one. Loss comes in bursts.
 REPEATED_LOSS = 0.4
 LOST_RECEIPT_S = 180.0  # A receipt that is not repeated waits about this long for the next idle report.
 
@@ -49,7 +49,7 @@ def predict_gain_s(coverage: Coverage, needs: Sequence[Need], gateway_id: str) -
 def _iterate_choices(
     message: OutgoingMessage, needs: list[Need], round_index: int, hint: PollHint
 ) -> Iterator[FrameChoice]:
-    """An addressed fragment also prompts the members that have finished. Without room, a prompt is separate."""
+    """An addressed fragment also prompts members that have finished. Without room, a prompt is separate."""
     data_needs = [need for need in needs if need.needs_data]
     prompt_needs = [need for need in needs if not need.needs_data]
     fragment_index = (round_index - message.first_round) % FRAGMENT_INDEX_COUNT

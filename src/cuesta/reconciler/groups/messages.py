@@ -1,6 +1,6 @@
 """Builds the messages of one group, and recognizes them in its members' reports.
 
-A message depends only on the assignments and on the keys, so a new owner rebuilds the one that is in progress.
+A message depends only on the assignments and the keys, so a new owner rebuilds the one in progress.
 """
 
 from collections.abc import Mapping, Sequence
@@ -62,7 +62,7 @@ class GroupMessages:
         self._known: dict[int, OutgoingMessage] = {}  # The latest messages, by id.
 
     def find_message(self, message_id: int, plan: TransferPlan, round_index: int) -> OutgoingMessage | None:
-        """Return the message with a reported id. A former owner can have started it for the body of `plan`."""
+        """Return the message with a reported id. A former owner can have started it for `plan`."""
         if message_id not in self._known and plan.content:
             waiting = self._list_waiting(plan)
             versions = {move.version for move in plan.content.moves}

@@ -69,7 +69,7 @@ class GroupSender:
         return self._windows[0].start_ms / 1000 - DECISION_LEAD_S
 
     def take_transfer(self, transfer: MemberTransfer, now: float) -> bool:
-        """Apply the member's new report. Return whether a group frame will answer it, so that unicast need not."""
+        """Apply the member's new report. Return whether a group frame will answer it instead of unicast."""
         self.demand.apply_report(transfer, self._round_index)
         if transfer.needs_unicast or self.demand.prefers_unicast(transfer):
             return False

@@ -1,7 +1,7 @@
 """What a node needs before it may send a group's frames: a session on the network server, and a sender lease.
 
-A group's session keys change every 34 hours, which keeps its frame counters below 65,536. A frame counter follows
-from the window and the sender index, and the database leases each index to one node at a time.
+A group's session keys change every 34 hours, which keeps its frame counters below 65,536. A frame counter
+follows from the window and the sender index, and the database leases each index to one node at a time.
 """
 
 from functools import lru_cache
