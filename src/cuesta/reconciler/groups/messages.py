@@ -129,7 +129,7 @@ class GroupMessages:
         encodings = []
         if len(verifiers) > MAX_TAGGED_MEMBER_COUNT:
             bitmap = _build_bitmap(verifiers)
-            signing_key = verifiers[0][1].record.signing_key
+            signing_key = verifiers[0][1].keyring.signing_key
             encodings.append((bitmap, build_signed_message(signing_key, self._state.group, bitmap, plan)))
         if recipients and not (encodings and len(verifiers) == len(recipients)):
             keys = {
