@@ -115,7 +115,7 @@ class Cell(RadioCell):
             transmit_at=frame.transmit_at,
             gateway_ids=frame.gateway_ids,
             application_id=frame.session.queue_address.partition("/")[0],
-            device_id=f"cuesta-group-{frame.session.address:08x}",
+            device_id=f"cuesta-session-{frame.session.network_key.hex()[:20]}",
             item=QueueItem(frame.port, frame.encrypt_payload(), correlation_ids=correlation_ids),
             nonce=frame.nonce,
         )
