@@ -54,7 +54,7 @@ async def test_a_prepared_cluster_on_four_hosts_gives_one_report(tmp_path):
     hosts = allocate_loopback_hosts(4)
     layout_path, spec_path = tmp_path / "layout.toml", tmp_path / "spec.json"
     layout_path.write_text(LAYOUT.format(*hosts))
-    prepare = "cluster", "prepare", str(layout_path), "--groups"
+    prepare = "cluster", "prepare", str(layout_path)
     assert await run_cuesta(*prepare, f"--output={spec_path}") == (0, "")
     spec_option = f"--spec={spec_path}"
     async with contextlib.AsyncExitStack() as stack:

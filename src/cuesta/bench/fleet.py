@@ -10,11 +10,13 @@ from cuesta.bench.plan import Mix, RanchPlan, Traffic
 from cuesta.lorawan.duty_cycle import TransmitBudget
 from cuesta.lorawan.regions import EU868, Channel
 from cuesta.protocol.bursts import MIN_REPORT_GAP_MS, Burst, GroupWindow
-from cuesta.protocol.capabilities import GROUP_CAPABILITIES, REFERENCE_CAPABILITIES
+from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import NO_FENCE, Fence
 from cuesta.protocol.report import Containment, decode_report
 from cuesta.protocol.tags import KEY_BYTES
+from cuesta.protocol.v3 import report_codec
+from cuesta.protocol.v3.collar import Protocol3Collar
 from cuesta.simulator.world.messages import QueueItem
 from cuesta.simulator.world.projection import Position, Projection
 from cuesta.simulator.world.randomness import draw_event
@@ -79,10 +81,19 @@ class Device:
         payload = self.collar.build_report(position, 100 - self.frame_counter % 50)
         self.frame_counter += 1
         is_acknowledged = self.collar.flash.active.version == self.acknowledged_version
-        if (is_acknowledged and not is_outside) or (active := decode_report(payload).active) is None:
+        if is_acknowledged and not is_outside:
             return payload, 0, False
-        version = active.receipt.version if active.receipt.tag and not is_acknowledged else 0
-        return payload, version, active.containment is Containment.ESCAPED
+        version, containment = self._read_report(payload)
+        return payload, 0 if is_acknowledged else version, containment is Containment.ESCAPED
+
+    def _read_report(self, payload: bytes) -> tuple[int, Containment | None]:
+        """Return the version of the payload's receipt for the active fence or else 0, and its containment."""
+        if isinstance(self.collar, Protocol3Collar):
+            report = report_codec.decode_report(payload)
+            return report.active_receipt.version if report.active_receipt else 0, report.containment
+        if (active := decode_report(payload).active) is None:
+            return 0, None
+        return active.receipt.version if active.receipt.tag else 0, active.containment
 
 
 class Fleet:
@@ -164,14 +175,17 @@ class Fleet:
         for index in range(ranch_plan.collar_count):
             dev_eui = f"{ranch_plan.first_dev_eui + index:016X}"
             key = self._random_generator.randbytes(KEY_BYTES)
-            is_protocol_1 = self._random_generator.random() < traffic.protocol_1_fraction
-            capabilities = None if is_protocol_1 else REFERENCE_CAPABILITIES
-            if capabilities and draw_event(self._random_generator, traffic.group_fraction):
-                capabilities = GROUP_CAPABILITIES
-            self.devices[dev_eui] = Device(Collar(dev_eui, key, capabilities), key, herds[index % herd_count])
+            self.devices[dev_eui] = Device(self._create_collar(dev_eui, key), key, herds[index % herd_count])
             ranch.devices.append(self.devices[dev_eui])
         self.ranches.append(ranch)
         self.herds += herds
+
+    def _create_collar(self, dev_eui: str, key: bytes) -> Collar:
+        if self._random_generator.random() < self._traffic.protocol_1_fraction:
+            return Collar(dev_eui, key, None)
+        if draw_event(self._random_generator, self._traffic.group_fraction):
+            return Protocol3Collar(dev_eui, key, self._traffic.public_key)
+        return Collar(dev_eui, key, REFERENCE_CAPABILITIES)
 
     def _create_herd(self, ranch: SyntheticRanch, index: int) -> Herd:
         x, y = (self._random_generator.uniform(-RANCH_RADIUS_M, RANCH_RADIUS_M) for _ in range(2))

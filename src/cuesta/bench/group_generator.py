@@ -52,7 +52,7 @@ class GroupGenerator(Generator):
         else:  # The fleet cannot pause, so it reports from now until the end of the load.
             self._wall_origin = time.monotonic() - (time.time() - fleet.epoch)
             self._unmeasured_traffic = asyncio.create_task(self._run_in_real_time(self._wall_origin, inf))
-        capable_count = sum(device.collar.capabilities.groups for device in fleet.devices.values())
+        capable_count = sum(device.collar.capabilities.has_signed_groups for device in fleet.devices.values())
         end_s: float = self._traffic.max_group_warm_up_s
         while fleet.time_s < end_s:
             await self._advance_warm_up()

@@ -3,15 +3,13 @@
 import heapq
 import itertools
 from collections import defaultdict
-from functools import lru_cache
 from math import inf
 
 from cuesta.bench.fleet import Device, Fleet
 from cuesta.lorawan.airtime import compute_airtime_s
-from cuesta.lorawan.frame_security import COUNTER_MODULUS, DATA_HEADER, FrameNonce
-from cuesta.lorawan.multicast import decode_phy_payload
-from cuesta.protocol.fragment import PORT
-from cuesta.protocol.group import Group
+from cuesta.lorawan.frame_security import DATA_HEADER
+from cuesta.protocol.v3.collar import Protocol3Collar
+from cuesta.simulator.world.group_member import open_group_frame
 from cuesta.simulator.world.messages import GatewayStatus, MulticastRequest
 
 
@@ -20,9 +18,8 @@ class GroupRadio:
         self.reached_devices: set[Device] = set()  # These devices have received a group frame.
         self._fleet = fleet
         self._gateways = {gateway.eui: gateway for ranch in fleet.ranches for gateway in ranch.gateways}
-        # The keys are the group address and then the DevEUI. A device stays listed under a group that it has
-        # left.
-        self._members: defaultdict[int, dict[str, Device]] = defaultdict(dict)
+        # By group address. A device stays listed under a group that it has left.
+        self._members: defaultdict[int, dict[Device, Protocol3Collar]] = defaultdict(dict)
         # This is a heap, and each entry ends with a gateway id.
         self._frames: list[tuple[float, int, MulticastRequest, str]] = []
         self._sequence = itertools.count()
@@ -33,10 +30,10 @@ class GroupRadio:
 
     def open_windows(self, device: Device) -> None:
         """Call at each uplink of `device`."""
-        membership = device.collar.flash.membership
+        collar = device.collar
         device.group_windows = device.next_burst.windows if device.next_burst else ()
-        if membership:
-            self._members[membership.group.address][device.collar.dev_eui] = device
+        if isinstance(collar, Protocol3Collar) and collar.membership:
+            self._members[collar.membership.group.address][device] = collar
 
     def schedule_frame(self, request: MulticastRequest, gateway_id: str) -> GatewayStatus:
         budget = self._gateways[gateway_id].budget
@@ -55,36 +52,23 @@ class GroupRadio:
         _, address, _, _ = DATA_HEADER.unpack_from(request.phy_payload)
         gateway = self._gateways[gateway_id]
         return sum(
-            self._receive_frame(device, request)
-            for device in self._members[address].values()
+            self._receive_frame(device, collar, request)
+            for device, collar in self._members[address].items()
             if gateway in device.herd.gateways
         )
 
-    def _receive_frame(self, device: Device, request: MulticastRequest) -> bool:
+    def _receive_frame(self, device: Device, collar: Protocol3Collar, request: MulticastRequest) -> bool:
         start_ms = round(1000 * request.transmit_at)
-        membership = device.collar.flash.membership
         window = next((window for window in device.group_windows if window.start_ms == start_ms), None)
-        if window is None or membership is None:
+        if window is None or collar.membership is None:
             return False
-        payload = decode_group_frame(membership.group, window.frame_counters, request.phy_payload)
+        payload = open_group_frame(collar.membership.group, window, request.phy_payload)
         if payload is None:
             return False
         self.reached_devices.add(device)
-        if not device.collar.receive_group_frame(payload, request.transmit_at):
+        if not collar.receive_group_frame(payload, request.transmit_at):
             return False
         device.group_windows = ()
         device.open_window = None
         self._fleet.schedule_report(device)
         return True
-
-
-@lru_cache(maxsize=16)  # All members decode the same frame.
-def decode_group_frame(group: Group, frame_counters: range, phy_payload: bytes) -> bytes | None:
-    counter_bits = DATA_HEADER.unpack_from(phy_payload)[-1]
-    frame_counter = frame_counters.start + (counter_bits - frame_counters.start) % COUNTER_MODULUS
-    if frame_counter not in frame_counters:
-        return None
-    network_key, application_key = group.derive_session_keys()
-    nonce = FrameNonce(group.address, frame_counter, is_downlink=True)
-    port, payload = decode_phy_payload(network_key, application_key, nonce, phy_payload) or (0, b"")
-    return payload if port == PORT else None

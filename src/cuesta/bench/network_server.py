@@ -13,7 +13,6 @@ from cuesta.integrations.dialect import Dialect
 from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
 from cuesta.lorawan.regions import EU868, Channel
 from cuesta.lorawan.sensitivity import REQUIRED_SNR_DB
-from cuesta.protocol.fragment import PORT
 from cuesta.simulator.world.mac import ApplicationPayload
 from cuesta.simulator.world.messages import QueueRequest, QueueResponse
 from cuesta.simulator.world.network_server.chirpstack import PREFERRED_GATEWAY_MARGIN_DB
@@ -52,7 +51,7 @@ class NetworkServer:
             )
         receptions = [(gateway.eui, NOISE_FLOOR_DBM + round(snr_db), snr_db) for gateway, snr_db in pairs]
         groups = [receptions] if self._traffic.is_deduplicated else [[each] for each in receptions]
-        frame = DataFrame(0, device.frame_counter, ApplicationPayload(PORT, payload))
+        frame = DataFrame(0, device.frame_counter, ApplicationPayload(device.collar.report_port, payload))
         bodies = self._encode_uplinks(
             herd.ranch.ranch_id,
             device.collar.dev_eui,

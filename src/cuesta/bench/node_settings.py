@@ -10,6 +10,7 @@ from cuesta.bench.plan import Traffic, format_ranch_prefix
 from cuesta.simulator.run.gateway_broker import format_broker_url
 
 KEY_VARIABLE = "CUESTA_NETWORK_SERVER_KEY"
+FLEET_KEY_VARIABLE = "CUESTA_FLEET_KEY"
 DIALECT_VARIABLE = "CUESTA_NETWORK_SERVER"
 DOWNLINK_LIMIT_VARIABLE = "CUESTA_MAX_DOWNLINKS_PER_MINUTE"
 BROKER_VARIABLE = "CUESTA_GATEWAY_BROKER_URLS"
@@ -22,7 +23,6 @@ def build_node_environment(
     return {
         DIALECT_VARIABLE: traffic.dialect.value,
         DOWNLINK_LIMIT_VARIABLE: str(traffic.max_downlinks_per_minute),
-        "CUESTA_GROUP_DELIVERY": str(traffic.group_fraction > 0),
         "CUESTA_RX1_DELAY_S": "0",  # This radio has no RX2 for a node to select by enqueuing late.
         KEY_VARIABLE: key,
         "CUESTA_NETWORK_SERVER_URLS": _encode_ranch_urls(queue_urls),

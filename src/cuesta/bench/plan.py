@@ -46,8 +46,11 @@ class Traffic:
     max_downlinks_per_minute: int = 6  # The limit applies to each gateway, and 0 means no limit.
     protocol_1_fraction: float = 0.0
     has_ranch_in_url: bool = True
-    group_fraction: float = 0.0  # This fraction of the protocol 2 collars can join groups.
+    group_fraction: float = 0.0  # This share of the other collars has protocol 3, and so groups.
     max_group_warm_up_s: int = MAX_GROUP_WARM_UP_S  # On the fleet's clock.
+    public_key: bytes | None = (
+        None  # Without it, the backend must first send it to each collar of protocol 3.
+    )
 
     @property
     def copy_count(self) -> int:

@@ -18,12 +18,14 @@ from cuesta.bench.generator import Generator
 from cuesta.bench.hosts.local import LocalHost
 from cuesta.bench.hosts.messages import GeneratorPlan, Host, StartGenerators, TakeSnapshot
 from cuesta.bench.hosts.remote import RemoteHost
-from cuesta.bench.node_settings import build_node_environment
+from cuesta.bench.node_settings import FLEET_KEY_VARIABLE, build_node_environment
 from cuesta.bench.plan import RanchPlan, Target, Traffic, split_ranches
 from cuesta.bench.usage.machine import MachineMonitor
 from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.cluster.network.ports import LOOPBACK_HOST
 from cuesta.cluster.tasks import run_concurrently
+from cuesta.deploy.credentials import SECRET_BYTES
+from cuesta.protocol.v3.signatures import derive_signing_key
 from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.run.worker_process import WorkerPool
 
@@ -67,15 +69,16 @@ class LocalSetup:
             clock = SharedClock(directory / "clock")
             host = LocalHost(MachineMonitor(LOOPBACK_HOST, directory), clock, generator_type)
             stack.push_async_callback(host.aclose)
-            step = _plan_generators(
-                ranches, traffic, [(LOOPBACK_HOST, 0)] * self.generator_count, secrets.token_hex()
-            )
+            fleet_key = secrets.token_bytes(SECRET_BYTES)
+            addresses = [(LOOPBACK_HOST, 0)] * self.generator_count
+            step = _plan_generators(ranches, traffic, addresses, secrets.token_hex(), fleet_key)
             servers = await host.run_step(step)
             config = ClusterConfig(
                 directory,
                 self.node_count,
                 self.database_node_count,
-                build_node_environment(traffic, step.queue_key, servers.queue_urls, servers.broker_urls),
+                build_node_environment(traffic, step.queue_key, servers.queue_urls, servers.broker_urls)
+                | {FLEET_KEY_VARIABLE: fleet_key.hex()},
                 is_encrypted=self.is_encrypted,
                 ingress_worker_count=None,
             )
@@ -104,6 +107,7 @@ class RemoteSetup:
     target: Target
     queue_addresses: list[tuple[str, int]]
     queue_key: str = field(repr=False)
+    fleet_key: bytes | None = field(repr=False)
     database_url: str | None = field(repr=False)
     worker_ports: dict[str, int]  # By host.
     worker_tls_context: ssl.SSLContext | None  # It is None only without workers.
@@ -112,7 +116,7 @@ class RemoteSetup:
     async def open_testbed(
         self, ranches: list[RanchPlan], traffic: Traffic, generator_type: type[Generator]
     ) -> AsyncIterator[Testbed]:
-        step = _plan_generators(ranches, traffic, self.queue_addresses, self.queue_key)
+        step = _plan_generators(ranches, traffic, self.queue_addresses, self.queue_key, self.fleet_key)
         plans: dict[str, list[GeneratorPlan]] = {}
         for plan in step.generators:
             plans.setdefault(plan.queue_address[0], []).append(plan)
@@ -136,9 +140,15 @@ class RemoteSetup:
 
 
 def _plan_generators(
-    ranches: list[RanchPlan], traffic: Traffic, queue_addresses: list[tuple[str, int]], queue_key: str
+    ranches: list[RanchPlan],
+    traffic: Traffic,
+    queue_addresses: list[tuple[str, int]],
+    queue_key: str,
+    fleet_key: bytes | None,
 ) -> StartGenerators:
     """A fleet with few cells leaves the last of `queue_addresses` unused."""
+    if fleet_key:
+        traffic = replace(traffic, public_key=derive_signing_key(fleet_key).public_key)
     shares = split_ranches(ranches, len(queue_addresses))
     plans = [GeneratorPlan(index, share, queue_addresses[index]) for index, share in enumerate(shares)]
     return StartGenerators(plans, sum(ranch.collar_count for ranch in ranches), traffic, queue_key)

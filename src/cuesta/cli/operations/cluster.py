@@ -78,7 +78,9 @@ def prepare_cluster(
     max_downlinks_per_minute: Annotated[
         int, typer.Option(min=0, help="As for `cuesta bench`.")
     ] = Traffic.max_downlinks_per_minute,
-    groups: Annotated[bool, typer.Option("--groups", help="For `cuesta bench --group-fraction`.")] = False,
+    groups: Annotated[
+        bool, typer.Option("--groups", help="Send ChirpStack's group frames to the generators.")
+    ] = False,
 ) -> None:
     """Generate the secrets and settings of a test cluster on several hosts, for `cuesta bench`."""
     if output.exists():

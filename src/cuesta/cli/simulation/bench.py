@@ -74,7 +74,7 @@ def bench(
     group_fraction: Annotated[
         float,
         typer.Option(
-            min=0, max=1, help="The share of the other collars that have groups. Runs in real time."
+            min=0, max=1, help="The share of the other collars with protocol 3 and groups. Runs in real time."
         ),
     ] = Traffic.group_fraction,
     group_warm_up: Annotated[

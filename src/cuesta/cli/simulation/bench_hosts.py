@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import ssl
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated
 
@@ -21,8 +22,11 @@ from cuesta.cli.common.errors import CommandError
 from cuesta.cli.common.output import stderr
 from cuesta.cluster.spec import MAX_GENERATOR_COUNT, ClusterSpec
 from cuesta.integrations.dialect import validate_base_url
+from cuesta.service.settings import parse_key
 
 TOKEN_VARIABLE = "CUESTA_BENCH_TOKEN"
+_REQUIRED_VARIABLES = "CUESTA_ADMIN_TOKEN", "CUESTA_WEBHOOK_TOKEN", node_settings.KEY_VARIABLE
+_DATABASE_VARIABLE = "CUESTA_DATABASE_URL"
 
 
 def run_worker(
@@ -64,16 +68,12 @@ def parse_url_setup(
         raise CommandError("a running cluster requires both --url and --queue-url")
     if len(set(queue_urls)) < len(queue_urls) or len(queue_urls) > MAX_GENERATOR_COUNT:
         raise CommandError(f"--queue-url takes at most {MAX_GENERATOR_COUNT} URLs, each once")
-    names = "CUESTA_ADMIN_TOKEN", "CUESTA_WEBHOOK_TOKEN", node_settings.KEY_VARIABLE
-    if missing := [name for name in names if not os.environ.get(name)]:
+    if missing := [name for name in _REQUIRED_VARIABLES if not os.environ.get(name)]:
         raise CommandError(f"--url requires these variables: {', '.join(missing)}")
-    admin_token, webhook_token, queue_key = (os.environ[name] for name in names)
     try:
         api_urls = list(map(validate_base_url, urls))
-        target = Target(
-            api_urls, list(map(validate_base_url, webhook_urls)) or api_urls, admin_token, webhook_token
-        )
-        return _build_setup(target, queue_urls, queue_key, os.environ.get("CUESTA_DATABASE_URL"), workers)
+        webhook_urls = list(map(validate_base_url, webhook_urls)) or api_urls
+        return _build_setup(api_urls, webhook_urls, queue_urls, workers, os.environ)
     except ValueError as error:
         raise CommandError(str(error)) from None
 
@@ -96,20 +96,29 @@ def parse_spec_setup(spec: ClusterSpec, traffic: Traffic, workers: list[str]) ->
     api_urls, webhook_urls = (
         [f"http://{address}" for address in layout.list_addresses(kind)] for kind in ("nginx", "ingress")
     )
-    target = Target(api_urls, webhook_urls, spec.secrets.admin_token, spec.secrets.webhook_token)
     workers = [*(host.address for host in layout.hosts), *workers]
-    return _build_setup(
-        target, layout.list_queue_urls(), environment[node_settings.KEY_VARIABLE], spec.database_url, workers
-    )
+    variables = environment | spec.secrets.to_environment() | {_DATABASE_VARIABLE: spec.database_url}
+    return _build_setup(api_urls, webhook_urls, layout.list_queue_urls(), workers, variables)
 
 
 def _build_setup(
-    target: Target, queue_urls: list[str], queue_key: str, database_url: str | None, workers: list[str]
+    api_urls: list[str],
+    webhook_urls: list[str],
+    queue_urls: list[str],
+    workers: list[str],
+    variables: Mapping[str, str],
 ) -> RemoteSetup:
-    queue_addresses = list(map(node_settings.parse_address, queue_urls))
-    tls_context = _load_tls_context(is_server=False) if workers else None
+    """`variables` are those of the nodes."""
+    admin_token, webhook_token, queue_key = (variables[name] for name in _REQUIRED_VARIABLES)
+    fleet_key = variables.get(node_settings.FLEET_KEY_VARIABLE)
     return RemoteSetup(
-        target, queue_addresses, queue_key, database_url, dict(map(_parse_worker, workers)), tls_context
+        target=Target(api_urls, webhook_urls, admin_token, webhook_token),
+        queue_addresses=list(map(node_settings.parse_address, queue_urls)),
+        queue_key=queue_key,
+        fleet_key=parse_key(node_settings.FLEET_KEY_VARIABLE, fleet_key) if fleet_key else None,
+        database_url=variables.get(_DATABASE_VARIABLE),
+        worker_ports=dict(map(_parse_worker, workers)),
+        worker_tls_context=_load_tls_context(is_server=False) if workers else None,
     )
 
 
