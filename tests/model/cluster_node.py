@@ -42,9 +42,7 @@ class ClusterNode:
 async def start_cluster_node(directory):
     clock = SharedClock(directory / "clock")
     async with contextlib.AsyncExitStack() as stack:
-        harness = await stack.enter_async_context(
-            start_harness(directory / "cluster", 1, clock=clock, settings={"CUESTA_GROUP_DELIVERY": "true"})
-        )
+        harness = await stack.enter_async_context(start_harness(directory / "cluster", 1, clock=clock))
         node = ClusterNode(harness, clock)
         stack.push_async_callback(node.timers.cancel_timers)
         for ranch_id in RANCH_IDS:

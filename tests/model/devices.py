@@ -8,10 +8,16 @@ from cuesta.checker.containment.observations import Observation
 from cuesta.checker.containment.reports import ReportLog
 from cuesta.lorawan.airtime import DataRate
 from cuesta.lorawan.regions import Channel
-from cuesta.protocol.capabilities import GROUP_CAPABILITIES, REFERENCE_CAPABILITIES, Capabilities
+from cuesta.protocol.capabilities import (
+    GROUP_CAPABILITIES,
+    PROTOCOL_3_CAPABILITIES,
+    REFERENCE_CAPABILITIES,
+    Capabilities,
+)
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import NO_FENCE, convert_to_degrees
 from cuesta.protocol.handover import MAX_FIX_ERROR_M, MIN_FIX_ERROR_M
+from cuesta.protocol.v3.collar import Protocol3Collar
 from cuesta.simulator.run.recorder import convert_to_geojson
 from cuesta.simulator.world.animal_monitor import get_containment
 from cuesta.simulator.world.mac import ApplicationPayload
@@ -26,7 +32,8 @@ FIRMWARES = {
     "protocol 1": None,
     "no handover": Capabilities(plan_size=2),
     "reference": REFERENCE_CAPABILITIES,
-    "groups": GROUP_CAPABILITIES,
+    "groups": GROUP_CAPABILITIES,  # Released firmware, whose shared-key groups the backend does not use.
+    "protocol 3": PROTOCOL_3_CAPABILITIES,
 }
 _DEFAULT_FIRMWARES = ("protocol 1", "reference", "no handover", "groups", "reference")
 _CHANNEL = Channel(868_100_000, DataRate(7, 125_000))
@@ -77,6 +84,10 @@ class Device:
     def geometry(self):
         return convert_to_geojson(self.firmware.flash.active.fence)
 
+    @property
+    def membership(self):
+        return self.firmware.membership if isinstance(self.firmware, Protocol3Collar) else None
+
     def add_fault(self, *flags):
         self.faults.update(flags)
         self.has_undetected_fault = True
@@ -97,7 +108,10 @@ class Device:
         return [move.version for move in (self.firmware.flash.active, *self.firmware.flash.stored_moves)]
 
     def install_firmware(self, name):
-        self.firmware = Collar(self.dev_eui, self.key, FIRMWARES[name])
+        if name == "protocol 3":
+            self.firmware = Protocol3Collar(self.dev_eui, self.key)
+        else:
+            self.firmware = Collar(self.dev_eui, self.key, FIRMWARES[name])
         self.firmware.activation_listener = lambda flash: self._activated_fences.append(flash.active.fence)
 
     def reset_reports(self, event_sequence):

@@ -125,7 +125,7 @@ class Faults:
         world = self.world
         names = [name for name, device in world.devices.items() if device.firmware.capabilities.groups]
         for _ in range(_FORMATION_REPORT_COUNT):
-            has_members = any(world.devices[name].firmware.flash.membership for name in names)
+            has_members = any(world.devices[name].membership for name in names)
             await world.radio.exchange_frames(names, 30 if has_members else 300)
 
     async def lose_downlink(self, step):

@@ -6,7 +6,7 @@ from random import Random
 
 from cuesta.checker.model.comparison import MismatchError
 from cuesta.protocol.bursts import MIN_REPORT_GAP_MS, ROUND_MS
-from cuesta.simulator.world.group_member import decode_group_frame
+from cuesta.simulator.world.group_member import open_group_frame
 from cuesta.simulator.world.messages import QueueResponse
 from tests.model.escapes import check_accepted_uplink
 from tests.model.groups import GroupLog
@@ -84,14 +84,15 @@ class Radio:
     def deliver_payload(self, name, payload, group=None):
         """Return whether the collar took `payload`. `group` is set for that of a group frame."""
         world = self._world
-        firmware = world.devices[name].firmware
+        device = world.devices[name]
+        firmware = device.firmware
         now = world.epoch + world.now_s
         if group is None:
             firmware.receive_downlink(payload, now)
-            self.groups.record_membership(world.find_ranch(name), name, firmware.flash.membership)
+            self.groups.record_membership(name, device.membership)
         elif not (
-            firmware.flash.membership
-            and firmware.flash.membership.group == group
+            device.membership
+            and device.membership.group == group
             and firmware.receive_group_frame(payload, now)
         ):
             return False
@@ -152,13 +153,13 @@ class Radio:
     def _transmit_group_frame(self, request, loss_probability):
         world = self._world
         time_s = request.transmit_at - world.epoch
-        self.groups.check_frame(request.nonce, time_s)
+        self.groups.check_frame(request, time_s)
         for name, burst in list(self._open_bursts.items()):
             device = world.devices[name]
-            group = device.firmware.flash.membership.group
+            group = device.membership.group
             for window in burst.windows:
                 if abs(self._to_true_time(name, window.start_ms) - time_s) <= group.tolerance_ms / 1000 and (
-                    payload := decode_group_frame(group, window.frame_counters, request.phy_payload)
+                    payload := open_group_frame(group, window, request.phy_payload)
                 ):
                     device.transmitted_payloads.append((payload, group))
                     is_lost = Random(f"{name} {len(device.transmitted_payloads)}").random() < loss_probability

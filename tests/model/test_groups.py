@@ -8,7 +8,7 @@ from tests.model.steps import Converge, Operate
 
 MEMBERS = COLLAR_NAMES[:5]
 SET_UP = [
-    steps.InstallFirmware(MEMBERS, "groups"),
+    steps.InstallFirmware(MEMBERS, "protocol 3"),
     Operate(MergeHerds("merge", "cows", ("heifers",))),
     Operate(SaveEdit("first", "cows", shape="A")),
     steps.FormGroups(),

@@ -48,7 +48,7 @@ _SETTINGS = NodeSettings(
     fleet_key=bytes(range(32)),
     signing_key=bytes(range(32, 64)),
     network_server_key="queue-key",
-    delivery=DeliverySettings(group_delivery=True),
+    delivery=DeliverySettings(),
 )
 
 

@@ -190,7 +190,7 @@ async def test_move_whose_estimate_exceeds_an_hour_is_reported_at_once(tmp_path)
 @requires_prometheus
 async def test_group_delivery_is_counted_and_its_refusal_fires_an_alert(tmp_path):
     def generate_steps():
-        yield from [steps.InstallFirmware(COLLAR_NAMES, "groups"), steps.FormGroups()]
+        yield from [steps.InstallFirmware(COLLAR_NAMES, "protocol 3"), steps.FormGroups()]
         yield from [steps.Operate(SaveEdit("sent", "cows", shape="A")), steps.Converge()]
         node.handle_multicast_request = lambda _: QueueResponse(400)
         yield from [steps.Operate(SaveEdit("refused", "cows", shape="B")), steps.Converge()]

@@ -77,13 +77,17 @@ class Herd:
             for state in self.roster.groups.values()
         )
         self.reconciler.downlinks.cancel_unwritten()
-        self.reconciler = RanchReconciler(self.settings)
+        self.reconciler = RanchReconciler(self.settings, keyring=self.reconciler.keyring)
         self.run.reconcilers = dict.fromkeys(self.run.reconcilers, self.reconciler)
         self.reconciler.groups.update_groups(RanchGroups(records, 0))
-        for each in self.collars:
-            self.reconciler.update_collar(
-                structs.replace(each.record, last_seen_at=each.last_seen_at, capabilities=each.capabilities)
+        for collar in self.collars:
+            record = structs.replace(
+                collar.record,
+                last_seen_at=collar.last_seen_at,
+                capabilities=collar.capabilities,
+                uplink_order=collar.build_contact().uplink_order,
             )
+            self.reconciler.update_collar(record)
         self.roster = self.reconciler.groups.roster
         self.collars = list(self.roster.collars.values())
 

@@ -51,7 +51,7 @@ class CellRun:
         gateways = GatewayTable(settings)
         self.cell = Cell(scenario, layout, edits, FLEET_KEY, EPOCH)
         self.reconcilers = {
-            ranch.ranch_id: RanchReconciler(settings, RanchGateways(gateways), Keyring(_FLEET_KEY))
+            ranch.ranch_id: RanchReconciler(settings, RanchGateways(gateways), Keyring(FLEET_KEY))
             for ranch in layout.ranches
         }
         self._settings = settings

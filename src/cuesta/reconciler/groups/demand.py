@@ -69,9 +69,8 @@ class GroupDemand:
 
     def apply_report(self, transfer: MemberTransfer, round_index: int) -> None:
         progress, plan = transfer.collar.group_progress, transfer.delivery.body_plan
-        transfer.apply_report(
-            progress and self._messages.find_message(progress.message_id, plan, round_index)
-        )
+        message = self._messages.find_message(progress.message_id, plan, round_index) if progress else None
+        transfer.apply_report(message)
         self._state.may_have_forger |= transfer.has_foreign_frames
 
     def prefers_unicast(self, transfer: MemberTransfer) -> bool:
