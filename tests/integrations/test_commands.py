@@ -144,7 +144,7 @@ async def test_chirpstack_check_fails_for_a_read_only_key(chirpstack):
 async def test_tts_check_accepts_a_key_with_only_the_traffic_rights(tts):
     await run_command("tts", tts, *SETUP)
     tts.application_rights.remove("RIGHT_APPLICATION_DEVICES_READ")
-    exit_code, findings = await run_command("tts", tts, "check")
+    exit_code, findings = await run_command("tts", tts, "check", "--no-group-delivery")
     assert (exit_code, findings[1]["value"]) == (0, "the key cannot view devices")
 
 

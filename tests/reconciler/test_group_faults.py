@@ -128,11 +128,13 @@ def test_large_herd_is_grouped_in_several_passes(herd, monkeypatch):
     groups = herd.reconciler.groups
     random = Random(1)
     records = ()
+    dev_euis = set()
     for expected_count in (COLLAR_COUNT // 2, COLLAR_COUNT):
         groups.update_groups(RanchGroups(records, 0))
         *_, regrouping = groups.plan_regrouping(EPOCH, random)
         records += regrouping.new_records
-        assert len({dev_eui for record in records for dev_eui in record.dev_euis}) == expected_count
+        dev_euis.update(*(record.dev_euis for record in records + regrouping.extended_records))
+        assert len(dev_euis) == expected_count
 
 
 def test_uplinks_between_the_steps_of_a_regrouping_leave_it_valid(herd):

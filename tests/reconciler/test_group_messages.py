@@ -12,11 +12,9 @@ from cuesta.reconciler.groups.sessions import GroupSessions
 from tests.reconciler.test_groups import SETTLED_S, Herd, find_idle_burst_s, record_frames
 from tests.support.fences import create_paddock
 
-FENCE = create_paddock(1)
-
 
 class Rollout:
-    """One group, 50 s before the burst in which it starts to receive `FENCE`."""
+    """One group, 50 s before the burst in which it starts to receive `fence`."""
 
     def __init__(self, member_count=24):
         self.herd = herd = Herd(f"fleet.collar_count={member_count}").advance(SETTLED_S)
@@ -32,7 +30,8 @@ class Rollout:
             return update_queue(request)
 
         herd.run.cell.update_queue = record_request
-        self.assign_fence(herd.collars, Assignment(1, FENCE))
+        self.fence = herd.edits[0].fence
+        self.assign_fence(herd.collars, Assignment(1, self.fence))
 
     def assign_fence(self, collars, assignment):
         for collar in collars:
@@ -124,7 +123,7 @@ def test_unicast_delivers_while_a_forger_takes_every_window(forgery):
             if not firmware.flash.active.version:
                 firmware.receive_group_frame(forge_payload(), rollout.herd.now)
         rollout.advance_past_round(round_count)
-    assert [firmware.flash.active.fence for firmware in rollout.herd.firmwares] == [FENCE] * 8
+    assert [firmware.flash.active.fence for firmware in rollout.herd.firmwares] == [rollout.fence] * 8
 
 
 def test_node_without_a_sender_lease_sends_only_unicast(monkeypatch):
@@ -143,7 +142,7 @@ def test_group_frames_continue_in_the_next_session_period():
     for version, time_s in enumerate((SETTLED_S, SETTLED_S + 30 * SESSION_PERIOD_ROUNDS), start=1):
         herd.advance(time_s)
         for collar in herd.collars:
-            herd.change_record(collar, assignments=(Assignment(version, create_paddock(version)),))
+            herd.change_record(collar, assignments=(Assignment(version, herd.edits[0].fence),))
         herd.advance(time_s + 450)
         assert {firmware.flash.active.version for firmware in herd.firmwares} == {version}
     assert len({frame.session.application_key for frame in frames}) == 2

@@ -144,7 +144,8 @@ class GroupSender:
         self._untested = [
             (member, collar)
             for member, collar in self._roster.iterate_collars(self.state)
-            if now - collar.uplink_at < _MAX_BURST_AGE_S
+            if self._round_index % ROUNDS_PER_CYCLE == 0  # In other rounds, an idle member does not listen.
+            and now - collar.uplink_at < _MAX_BURST_AGE_S
             and member.has_joined(collar)
             and not member.has_heard_group(collar)
         ]
