@@ -10,7 +10,6 @@ from cuesta.lorawan.airtime import DataRate
 from cuesta.lorawan.regions import Channel
 from cuesta.protocol.capabilities import (
     GROUP_CAPABILITIES,
-   
     REFERENCE_CAPABILITIES,
     Capabilities,
 )

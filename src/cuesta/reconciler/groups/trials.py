@@ -24,6 +24,8 @@ class Trials:
 
     def apply_report(self, member: Member, collar: CollarState, now: float) -> None:
         """Evaluate the test that followed the member's previous report, if there was one."""
+        if collar.duration_without_status_s:
+            return  # A small report can omit the result.
         frame, member.test_frame = member.test_frame, None
         if not (frame and frame.gateway_id) or frame.error:
             return
