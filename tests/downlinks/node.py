@@ -58,7 +58,7 @@ class Node:
             Hints(),
             lambda ranch: self.writers.start_removals(ranch),
         )
-        self.leases = AirtimeLeases(database, ranches, tasks, clock)
+        self.leases = AirtimeLeases(database, ranches, Ownership("node:1"), tasks, clock)
         first_contacts = SimpleNamespace(save_contact=self._save_first_contact)
         self.writers = QueueWriters(server, self.leases, first_contacts, clock, tasks, _METRICS)
         self.counter_reads = CounterReads(world.settings, ranches, server, tasks, clock)

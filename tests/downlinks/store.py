@@ -60,12 +60,14 @@ class Store:
     async def exchange_airtime(self, database, process_id, reports):
         return await self._call(lambda: [self._grant_lease(process_id, report) for report in reports])
 
-    async def renew_reserve(self, database, process_id, max_fraction, total_fraction, charge_duration_s):
+    async def renew_reserve(
+        self, database, process_id, ranch_ids, max_fraction, total_fraction, charge_duration_s
+    ):
         def grant_reserve():
             free_fraction = total_fraction - sum(self.reserve_fractions.values())
             return self.reserve_fractions.setdefault(process_id, min(max_fraction, free_fraction / 2))
 
-        return await self._call(grant_reserve)
+        return {None: await self._call(grant_reserve)}
 
     async def release_reserve(self, database, process_id):
         await self._call(lambda: self.reserve_fractions.pop(process_id))

@@ -1,10 +1,12 @@
 import asyncio
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import AsyncExitStack
 from urllib.parse import urlsplit
 
 import pytest
 
+from cuesta.cluster.tasks import wait_until
 from cuesta.storage.connection.nodes import list_nodes
 from cuesta.storage.errors import (
     InvalidInputError,
@@ -118,3 +120,40 @@ async def test_edits_that_wait_for_one_ranch_leave_connections_for_others(
         waiting = asyncio.gather(*(ranch.save("cows", FENCE_A) for _ in range(12)))
         await asyncio.create_task(south.save("cows", FENCE_A))
     assert len(await waiting) == 12
+
+
+async def count_sessions(connection):
+    query = """SELECT count(*) FROM pg_stat_activity
+        WHERE datname = current_database() AND application_name = 'cuesta' AND pid <> pg_backend_pid()"""
+    return await connection.fetchval(query)
+
+
+async def test_a_pool_shares_its_connections_while_the_server_refuses_more(open_database, create_database):
+    database_url = create_database()
+    database = open_database(database_url)
+    await database.fetch("SELECT")
+    async with connect_database(database_url) as connection:
+        await connection.execute(f"ALTER DATABASE {database_url.rpartition('/')[2]} CONNECTION LIMIT 2")
+    results = await asyncio.gather(
+        *(database.fetch("SELECT $1::int, pg_sleep(0.01)", index) for index in range(8))
+    )
+    assert [rows[0][0] for rows in results] == list(range(8))
+
+
+async def test_a_pool_closes_the_connections_that_only_a_burst_needed(
+    open_database, create_database, monkeypatch
+):
+    monkeypatch.setattr("cuesta.storage.connection.primary.HEARTBEAT_INTERVAL_S", 0.05)
+    database_url = create_database()
+    database = open_database(database_url)
+    async with AsyncExitStack() as stack:
+        for _ in range(4):
+            await stack.enter_async_context(database.read(timeout_s=None))
+    async with connect_database(database_url) as connection:
+        assert await count_sessions(connection) >= 5
+        monkeypatch.setattr("cuesta.storage.connection.primary.IDLE_TIMEOUT_S", 0)
+
+        async def has_two_sessions():
+            return await count_sessions(connection) == 2
+
+        await wait_until("only the control connection and one other remain", has_two_sessions)

@@ -5,6 +5,7 @@ from msgspec import structs
 from cuesta.protocol.records import Condition
 from cuesta.protocol.report import Containment
 from cuesta.storage.contacts.contacts import write_contacts
+from cuesta.storage.cooperative.event_stream import number_events
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 from tests.support.storage import (
     COW_1,
@@ -108,3 +109,17 @@ async def test_check_ends_while_collars_have_confirmed_moves_just_before_their_t
         await ranch.record(build_claim(structs.replace(record, assignments=record.assignments[1:])))
     await asyncio.wait_for(ranch.check_rollouts(), 20)
     assert await ranch.list_events() == []
+
+
+async def test_the_periodic_numbering_does_not_wait_for_another_node(
+    open_database, database_url, database, ranch
+):
+    async with database.write() as connection:
+        await append_events(connection, [NewEvent(ranch.id, "gateway_silent", START)])
+    query = "SELECT FROM events WHERE stream_sequence IS NULL"
+    async with open_database(database_url).write(timeout_s=None) as connection:
+        await connection.execute("SELECT pg_advisory_xact_lock(hashtext('event stream'))")
+        await number_events(database, waits_for_lock=False)
+        assert await database.fetch(query)
+    await number_events(database, waits_for_lock=False)
+    assert not await database.fetch(query)

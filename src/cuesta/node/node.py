@@ -148,7 +148,7 @@ class Node:
         receipts = Receipts(
             database, settings.fleet_key, tasks, metrics, settings.batch_interval_s, self._contact_writes
         )
-        self._leases = leases.AirtimeLeases(database, ranches, tasks, self.clock)
+        self._leases = leases.AirtimeLeases(database, ranches, ownership, tasks, self.clock)
         self._followed_logs = FollowedLogs(settings.delivery, ranches, self.network_server, tasks, self.clock)
         self._links = links.GatewayLinks(database, ranches, self._coordinator, self.clock)
         self.queue_writers: QueueWriters = QueueWriters(
@@ -301,8 +301,8 @@ class Node:
                 await self.clock.measure_skew(self.database)
                 await self._exchange_registrations()
                 await self._coordinator.load_placement()
-                await self._leases.renew_reserve()
                 await self._load_ranches()
+                await self._leases.renew_reserve()
                 if self.ranches.is_store_available:
                     await self.peers.connect_now()
                     return
@@ -313,7 +313,7 @@ class Node:
     async def _load_ranches(self) -> None:
         await self.peers.connect_now()
         # A node that stops removes its registration, and one that is starting may not have renewed it yet.
-        placed = {address for cell in self.peers.placement.cells.values() for address in cell.addresses}
+        placed = self.peers.placement.list_addresses()
         self._cold_start.begin(placed - {self.settings.node_address}, self.peers.get_live_addresses())
         self.update_owners()
         self._ownership.add_ranches(await list_ranch_ids(self.database))

@@ -9,6 +9,7 @@ from uuid import uuid4
 from cuesta.domain.airtime import LEASE_CHARGE_DURATION_S, LEASE_DURATION_S
 from cuesta.domain.clock import Clock
 from cuesta.domain.timestamps import MAX_WEBHOOK_LATENCY_S
+from cuesta.node.membership.ownership import Ownership
 from cuesta.node.ranches.registry import Ranches
 from cuesta.node.runtime.batching import Batcher
 from cuesta.reconciler.airtime.ledger import RESERVE_FRACTION, AirtimeAccount
@@ -16,7 +17,7 @@ from cuesta.reconciler.airtime.reservation import Reservation
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import StoreUnavailableError
-from cuesta.storage.gateways.airtime import exchange_airtime, release_reserve, renew_reserve
+from cuesta.storage.gateways.airtime import ReserveShares, exchange_airtime, release_reserve, renew_reserve
 
 REPORT_INTERVAL_S = 0.5
 _RESERVE_RENEWAL_INTERVAL_S = 30.0
@@ -28,7 +29,10 @@ _LEASE_TIMEOUTS_S = (0.05, 0.5)
 
 
 class AirtimeLeases:
-    def __init__(self, database: Database, ranches: Ranches, tasks: BackgroundTasks, clock: Clock) -> None:
+    def __init__(
+        self, database: Database, ranches: Ranches, ownership: Ownership, tasks: BackgroundTasks, clock: Clock
+    ) -> None:
+        self._ownership = ownership
         self._database = database
         self._ranches = ranches
         self._clock = clock
@@ -38,7 +42,7 @@ class AirtimeLeases:
             self._renew_leases, tasks, min_interval_s=0.0
         )
         self._scan_times: dict[str, float] = {}  # Only a lease that was used since then can have become low.
-        self._reserve_fraction = 0.0
+        self._reserve_shares: ReserveShares = {}
         self._reserve_renewed_at = 0.0
 
     async def pay_reservation(self, ranch_id: str, reservation: Reservation) -> bool:
@@ -49,10 +53,24 @@ class AirtimeLeases:
         for timeout_s in _LEASE_TIMEOUTS_S:
             if renewal:
                 await asyncio.wait([renewal], timeout=timeout_s)
-            has_reserve = time.time() < self._reserve_renewed_at + LEASE_DURATION_S
-            if reservation.pay_airtime(self._clock.get_time(ranch_id), self._reserve_fraction * has_reserve):
+            now = self._clock.get_time(ranch_id)
+            if reservation.pay_airtime(now, self._get_reserve_fraction(reservation, now)):
                 return True
         return False
+
+    def _get_reserve_fraction(self, reservation: Reservation, now: float) -> float:
+        """Return the smallest share of the gateways whose leases cannot pay `reservation`."""
+        if time.time() >= self._reserve_renewed_at + LEASE_DURATION_S:
+            return 0.0
+        shares = self._reserve_shares
+        return min(
+            (
+                shares.get(account.gateway_id, shares.get(None, 0.0))
+                for account, airtime_s in reservation.airtimes_s.items()
+                if airtime_s > account.get_lease_s(now)
+            ),
+            default=0.0,
+        )
 
     async def report_airtime(self) -> None:
         """Report the accounts that are due, and give up the leases of those that are no longer used."""
@@ -87,9 +105,12 @@ class AirtimeLeases:
             self._ranches.gateway_table.is_leased
             and now > self._reserve_renewed_at + _RESERVE_RENEWAL_INTERVAL_S
         ):
-            self._reserve_fraction = await renew_reserve(
+            # A share of all gateways also covers one that is first heard during an outage.
+            has_few_nodes = self._ownership.count_nodes() < _RESERVE_SHARE_COUNT
+            self._reserve_shares = await renew_reserve(
                 self._database,
                 self._process_id,
+                None if has_few_nodes else self._ownership.list_held(),
                 RESERVE_FRACTION / _RESERVE_SHARE_COUNT,
                 RESERVE_FRACTION,
                 LEASE_CHARGE_DURATION_S,
@@ -102,8 +123,8 @@ class AirtimeLeases:
         for ranch_id, gateways in self._ranches.gateways.items():
             linked = [account for link in gateways.values() for account in link.gateway.accounts.values()]
             due |= dict.fromkeys([*linked, *gateways.account_use_times], ranch_id)
-        has_reserve = self._reserve_fraction > 0
-        self._reserve_fraction = 0.0
+        has_reserve = self._reserve_renewed_at > 0
+        self._reserve_shares = {}
         await self._exchange_batches(due, in_use=set())
         if has_reserve and not any(
             account.paid_from_reserve.get_total_s(self._clock.get_time(ranch_id))

@@ -50,6 +50,10 @@ class Ownership:
     def list_ranch_ids(self) -> list[str]:
         return list(self._owners)
 
+    def count_nodes(self) -> int:
+        """Count the nodes that are live or have cells."""
+        return len(self._live_addresses | self._placement.list_addresses())
+
     def get_owner(self, ranch_id: str) -> str | None:
         """Return the owner's address, or None for an unknown ranch."""
         return self._owners.get(ranch_id)

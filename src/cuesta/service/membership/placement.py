@@ -55,6 +55,9 @@ class Placement(Struct, frozen=True):
         )
         return len(list(islice(rivals, missing_count))) < missing_count
 
+    def list_addresses(self) -> set[str]:
+        return {address for cell in self.cells.values() for address in cell.addresses}
+
     def build_update(self, base: "Placement") -> PlacementUpdate:
         if not base.cells.keys() <= self.cells.keys():  # Only a restore removes a ranch.
             base = Placement()

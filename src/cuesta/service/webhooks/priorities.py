@@ -5,7 +5,9 @@ original, and no entry ever decides the response to a webhook that a node has ro
 """
 
 import mmap
+import struct
 from functools import lru_cache
+from typing import Literal
 
 from cuesta.lorawan.events import NetworkEvent, Uplink
 from cuesta.protocol.bits import DecodeError
@@ -15,9 +17,8 @@ from cuesta.protocol.v3 import report_codec
 from cuesta.protocol.v3.report import REPORT_PORT
 from cuesta.service.webhooks.webhook import Priority
 
-_COLLAR_SLOT_COUNT = 2**22  # With a million collars, a ninth are displaced by another collar.
+_COLLAR_SLOT_COUNT = 2**24  # With three million collars, a twelfth are displaced by another collar.
 _UPLINK_SLOT_COUNT = 2**16  # The copies of an uplink arrive within milliseconds of each other.
-_HASH_BYTES = 8
 _BRIEF_PREFIX = b"\x80"  # An idle report of protocol 3 begins with a one bit.
 # Reading a member from its enum class costs as much as a function call.
 _COPY, _IDLE, _DELIVERY, _DURABLE = Priority
@@ -26,9 +27,14 @@ _ESCAPED = Containment.ESCAPED
 ReportedReceipts = tuple[Receipt | None, ...]
 
 
-def _create_shared_hashes(slot_count: int) -> memoryview:
+def _create_shared_hashes(slot_count: int, item_format: Literal["i", "q"]) -> memoryview:
     """Return an array of hashes, in memory that forked processes share."""
-    return memoryview(mmap.mmap(-1, slot_count * _HASH_BYTES)).cast("q")
+    return memoryview(mmap.mmap(-1, slot_count * struct.calcsize(item_format))).cast(item_format)
+
+
+def _hash_receipts(collar_hash: int, receipts: ReportedReceipts) -> int:
+    """Return 32 bits, none of which has selected the slot."""
+    return (collar_hash ^ hash(receipts)) >> 32
 
 
 def _compute_fingerprint(collar_hash: int) -> int:
@@ -71,10 +77,10 @@ class Classifier:
     """
 
     def __init__(self) -> None:
-        self._accepted_receipts = _create_shared_hashes(_COLLAR_SLOT_COUNT)
+        self._accepted_receipts = _create_shared_hashes(_COLLAR_SLOT_COUNT, "i")
         # Every uplink reads this table, so it has only one byte of each hash, and stays in the CPU's cache.
         self._pending_collars = mmap.mmap(-1, _COLLAR_SLOT_COUNT)
-        self._latest_uplinks = _create_shared_hashes(_UPLINK_SLOT_COUNT)
+        self._latest_uplinks = _create_shared_hashes(_UPLINK_SLOT_COUNT, "q")
 
     def classify_event(self, event: NetworkEvent) -> tuple[Priority, ReportedReceipts]:
         """Return the priority, and any receipts to pass to `record_receipts` if the webhook succeeds."""
@@ -90,7 +96,7 @@ class Classifier:
         else:
             inspect = _inspect_report if port == PORT else _inspect_protocol_3_report
             containment, transfer_state, receipts = inspect(payload)
-            if receipts and self._accepted_receipts[collar_slot] != collar_hash ^ hash(receipts):
+            if receipts and self._accepted_receipts[collar_slot] != _hash_receipts(collar_hash, receipts):
                 return _DURABLE, receipts
         if containment == _ESCAPED:
             return _DURABLE, ()
@@ -104,7 +110,7 @@ class Classifier:
         return _IDLE, ()
 
     def record_receipts(self, dev_eui: str, receipts: ReportedReceipts) -> None:
-        self._accepted_receipts[hash(dev_eui) % _COLLAR_SLOT_COUNT] = hash(dev_eui) ^ hash(receipts)
+        self._accepted_receipts[hash(dev_eui) % _COLLAR_SLOT_COUNT] = _hash_receipts(hash(dev_eui), receipts)
 
     def update_pending(self, is_pending_by_collar: dict[str, bool]) -> None:
         for dev_eui, is_pending in is_pending_by_collar.items():

@@ -8,6 +8,7 @@ therefore cannot vouch for a read from before a restart of the server.
 """
 
 import asyncio
+import time
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
 from typing import TYPE_CHECKING, Any, TypeAlias
@@ -26,6 +27,8 @@ CONNECT_TIMEOUT_S = 3.0
 BARRIER_TIMEOUT_S = 3.0
 CLOSE_TIMEOUT_S = 0.5
 HEARTBEAT_INTERVAL_S = 5.0
+IDLE_TIMEOUT_S = 60.0  # A connection that only a burst has needed is then closed.
+FULL_SERVER_RETRY_INTERVAL_S = 1.0
 # A transaction that writes no WAL commits without waiting for the standby.
 WRITE_WAL = "SELECT pg_logical_emit_message(true, 'cuesta', '')"
 # asyncpg looks up the unknown types of a statement in one query of 10 ms, however many they are.
@@ -95,7 +98,9 @@ class Primary:
         self._control = control
         self._slots = asyncio.Semaphore(pool_size)
         self._connections: set[Connection] = set()
-        self._idle: list[Connection] = []
+        self._idle: list[tuple[Connection, float]] = []  # Each has the time of its latest use.
+        self._connection_released = asyncio.Event()
+        self._server_full_until = 0.0
         self._barrier_lock = asyncio.Lock()
         self._next_barrier: asyncio.Task[bool] | None = None
         self._failure = "the connection was closed"
@@ -118,13 +123,13 @@ class Primary:
                 raise ConnectionError(self._failure)
             connection = None
             try:
-                if (connection := self._take_idle_connection()) is None:
-                    connection = await open_connection(self.url)
+                connection = await self._obtain_connection()
+                if connection not in self._connections:
                     self._connections.add(connection)
                     await connection.fetch(_SELECT_ARRAY_TYPES)
                 yield connection
                 if self.is_open:
-                    self._idle.append(connection)
+                    self._idle.append((connection, time.monotonic()))
                     connection = None
             except BaseException as error:
                 self._schedule_barrier()
@@ -136,6 +141,7 @@ class Primary:
                 if connection is not None:
                     self._connections.discard(connection)
                     connection.terminate()
+                self._connection_released.set()
 
     async def wait_for_replication(self) -> None:
         """Wait for a barrier that starts after this call. Concurrent callers share one."""
@@ -163,13 +169,39 @@ class Primary:
         """Otherwise an idle pool fails its first request after a failover, however much later that is."""
         while self.is_open:
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            self._close_unused_connections()
             with suppress(*SERVER_ERRORS, asyncpg.PostgresError):  # `acquire` then runs a barrier.
                 async with asyncio.timeout(BARRIER_TIMEOUT_S), self.acquire(None) as connection:
                     await connection.execute("SELECT")
 
+    def _close_unused_connections(self) -> None:
+        while len(self._idle) > 1 and time.monotonic() - self._idle[0][1] > IDLE_TIMEOUT_S:
+            connection, _ = self._idle.pop(0)
+            self._connections.remove(connection)
+            connection.terminate()
+
+    async def _obtain_connection(self) -> Connection:
+        """While the server refuses further connections, the pool shares those that it has."""
+        while (connection := self._take_idle_connection()) is None:
+            if not self.is_open:
+                raise ConnectionError(self._failure)
+            if self._connections and time.monotonic() < self._server_full_until:
+                self._connection_released.clear()
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(FULL_SERVER_RETRY_INTERVAL_S):
+                        await self._connection_released.wait()
+                continue
+            try:
+                return await open_connection(self.url)
+            except asyncpg.TooManyConnectionsError:
+                if not self._connections:
+                    raise
+                self._server_full_until = time.monotonic() + FULL_SERVER_RETRY_INTERVAL_S
+        return connection
+
     def _take_idle_connection(self) -> Connection | None:
         while self._idle:
-            if not (connection := self._idle.pop()).is_closed():
+            if not (connection := self._idle.pop()[0]).is_closed():
                 return connection
             self._connections.remove(connection)
         return None

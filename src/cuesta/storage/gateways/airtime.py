@@ -34,6 +34,51 @@ _REPLACE_CHARGES = """
         expiry_times = excluded.expiry_times, airtimes_s = excluded.airtimes_s,
         assumed_expiry_times = excluded.assumed_expiry_times, assumed_airtimes_s = excluded.assumed_airtimes_s
 """
+# A share is charged for this much longer than required, so that few renewals have to rewrite it.
+_RESERVE_MARGIN_S = 300
+_GRANT_SHARES = f"""
+    WITH granted AS (
+        SELECT scope, greatest(own.fraction, least($3, greatest(0, $4 - taken) / 2)) AS fraction,
+            own.fraction AS stored_fraction, own.charged_until
+        FROM ({{scopes}}) AS scopes (scope)
+        LEFT JOIN airtime_reserves own ON process_id = $1 AND {{is_own}}, LATERAL (
+            SELECT coalesce(sum(fraction), 0) AS taken FROM (
+                SELECT max(fraction) AS fraction FROM airtime_reserves
+                WHERE process_id <> $1 AND {{overlaps}} GROUP BY process_id
+            ) AS shares
+        ) AS others
+    ), written AS (
+        INSERT INTO airtime_reserves (process_id, gateway_id, fraction, charged_until)
+        SELECT $1, scope, fraction, now() + make_interval(secs => $5::float8 + {_RESERVE_MARGIN_S})
+        FROM granted
+        WHERE fraction IS DISTINCT FROM stored_fraction OR charged_until < now() + make_interval(secs => $5)
+        ON CONFLICT (gateway_id, process_id) DO UPDATE
+        SET fraction = excluded.fraction, charged_until = excluded.charged_until
+    )
+    SELECT scope, fraction FROM granted
+"""
+_ALL_GATEWAYS = {
+    "scopes": "SELECT NULL::text WHERE $2::text[] IS NULL",
+    "is_own": "gateway_id IS NULL",
+    "overlaps": "true",
+}
+_LINKED_GATEWAYS = {
+    "scopes": "SELECT DISTINCT gateway_id FROM gateway_links WHERE ranch_id = ANY ($2)",
+    "is_own": "gateway_id = scope",
+    "overlaps": "(gateway_id = scope OR gateway_id IS NULL)",
+}
+# Each step finds the next value in the index.
+_SELECT_CAPABILITIES = """
+    WITH RECURSIVE found (value) AS (
+        SELECT min(capabilities) FROM contacts
+        UNION ALL
+        SELECT (SELECT min(capabilities) FROM contacts WHERE capabilities > value) FROM found
+        WHERE value NOTNULL
+    )
+    SELECT value FROM found WHERE value NOTNULL
+"""
+
+ReserveShares = dict[str | None, float]  # Fractions of the allowance, by gateway id. None is every gateway.
 
 
 async def exchange_airtime(
@@ -66,35 +111,36 @@ async def exchange_airtime(
 
 
 async def renew_reserve(
-    database: Database, process_id: UUID, max_fraction: float, total_fraction: float, charge_duration_s: float
-) -> float:
-    """Return the process's share, at most half of what the others leave. Only a restore lowers it."""
+    database: Database,
+    process_id: UUID,
+    ranch_ids: Sequence[str] | None,
+    max_fraction: float,
+    total_fraction: float,
+    charge_duration_s: float,
+) -> ReserveShares:
+    """Return the process's shares of the gateways of `ranch_ids`, or of all gateways if that is None.
+
+    A share is at most half of what the other processes leave. Only a restore lowers it.
+    """
     async with database.write() as connection:
         await connection.execute("SELECT pg_advisory_xact_lock($1)", _LOCK_CLASS)
         await connection.execute("DELETE FROM airtime_reserves WHERE charged_until < now()")
         if await connection.fetchval(_SELECT_LOSS_AGE) < charge_duration_s:
-            return 0.0
-        fraction: float = await connection.fetchval(
-            """
-            INSERT INTO airtime_reserves AS stored
-            SELECT $1, least($2, ($3 - coalesce(sum(fraction), 0)) / 2), now() + make_interval(secs => $4)
-            FROM airtime_reserves WHERE process_id <> $1
-            ON CONFLICT (process_id) DO UPDATE SET fraction = greatest(stored.fraction, excluded.fraction),
-                charged_until = excluded.charged_until
-            RETURNING fraction
-            """,
+            return {}
+        rows = await connection.fetch(
+            _GRANT_SHARES.format(**_ALL_GATEWAYS if ranch_ids is None else _LINKED_GATEWAYS),
             process_id,
+            ranch_ids,
             max_fraction,
             total_fraction,
             charge_duration_s,
         )
-    return fraction
+    return {row[0]: row[1] for row in rows}
 
 
 async def fetch_max_downlink_bytes(database: Database) -> int:
     """Return the longest downlink that any collar has announced that it accepts."""
-    async with database.read() as connection:
-        rows = await connection.fetch("SELECT DISTINCT capabilities FROM contacts WHERE capabilities NOTNULL")
+    rows = await database.fetch(_SELECT_CAPABILITIES)
     return max((Capabilities.from_int(row[0]).max_downlink_bytes for row in rows), default=MIN_DOWNLINK_BYTES)
 
 
