@@ -55,6 +55,17 @@ def test_idle_report_is_brief_and_refers_to_the_status(max_payload_bytes):
         assert sum(getattr(report, attribute) is not None for report in reports) >= 3, attribute
 
 
+def test_idle_report_without_a_fence_has_13_bytes_and_the_exact_position():
+    collar, far_position = create_collar(), (INSIDE[0] + 70_000, INSIDE[1])
+    settle_collar(collar)
+    assert len(collar.build_report(INSIDE, 80)) == 13
+    report = read_report(collar, OUTSIDE).add_status(collar.get_status())
+    assert (report.position, report.containment, report.active_version) == (OUTSIDE, Containment.NO_FENCE, 0)
+    assert [read_report(collar, far_position).position for _ in range(3)] == [far_position] * 3
+    with pytest.raises(AuthenticationError):
+        read_report(collar, far_position)
+
+
 @SIZE_LIMITS
 def test_any_changed_bit_or_another_key_fails_a_tagged_report(max_payload_bytes):
     collar = create_fenced_collar()

@@ -23,7 +23,7 @@ CONDITION_BITS = 13
 
 
 class Format(IntEnum):
-    """Each value below 14 is the id of the only field of a report."""
+    """Each value below 15 is the id of the only field of a report."""
 
     GROUP_PROGRESS = 0
     CONDITION = 1
@@ -39,6 +39,7 @@ class Format(IntEnum):
     ACTIVE_RECEIPT = 11
     STORED_RECEIPT = 12
     PROGRESS = 13
+    WIDE_BRIEF = 14
     ENFORCEMENT = 16
     BRIEF = 17
     WHOLE = 18
@@ -53,6 +54,8 @@ DETAILS = {
     Format.COMMAND_COUNTER: "command_counter",
     Format.CONFIGURATION: "configuration",
 }
+# These formats have only the low bits of the position, and their tag covers all of it.
+PARTIAL_POSITION_FORMATS = frozenset({Format.POSITION, Format.WIDE_BRIEF})
 UNTAGGED_FORMATS = frozenset({Format.ACTIVE_RECEIPT, Format.STORED_RECEIPT, Format.PROGRESS})
 
 
@@ -141,7 +144,7 @@ class Protocol3Report(Struct, frozen=True, gc=False, kw_only=True):
     earlier_receipts: tuple[Receipt, ...] = ()
     progress: TransferSection | None = None
     group_progress: GroupProgress | None = None
-    # Until a report of the format POSITION is authenticated, only the low 16 bits of each half are right.
+    # Until a report with a partial position is authenticated, only the low 16 bits of each half are right.
     position: Point | None = None
     offset: Point | None = None  # It replaces `position`, and is relative to the active fence's first corner.
     area: Point | None = None  # The center of a square of about 9 km that contains the position.

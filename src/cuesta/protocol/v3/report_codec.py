@@ -35,6 +35,7 @@ from cuesta.protocol.v3.report import (
     CONDITION_BITS,
     DETAILS,
     DIGEST_BITS,
+    PARTIAL_POSITION_FORMATS,
     UNTAGGED_FORMATS,
     Condition,
     Configuration,
@@ -45,7 +46,7 @@ from cuesta.protocol.v3.report import (
     Stimuli,
 )
 
-_LOW_BITS = 16  # A report has this many low bits of its counter, and the format POSITION of each coordinate.
+_LOW_BITS = 16  # A report has this many low bits of its counter, and a partial position of each half.
 _LOW_MODULUS = 1 << _LOW_BITS
 _AREA_SHIFT = 13
 _AREA_BITS = 13, 12
@@ -100,7 +101,7 @@ def authenticate_report(
 ) -> Protocol3Report:
     """Decode `payload`, complete its counter and position, verify its tag, and unmask its receipts.
 
-    The counter can be up to 32,768 above or below `known_counter`. The format POSITION needs one of
+    The counter can be up to 32,768 above or below `known_counter`. A partial position needs one of
     `nearby_points` to be within 0.32 degrees. An untagged report is returned with the counter None.
     """
     report = decode_report(payload)
@@ -109,7 +110,7 @@ def authenticate_report(
     if report.battery_percent is None:
         report = structs.replace(report, counter=_complete_value(report.counter, known_counter, 1 << 32))
     candidates = [report]
-    if report.format is Format.POSITION and (position := report.position):
+    if report.format in PARTIAL_POSITION_FORMATS and (position := report.position):
         positions = dict.fromkeys(_complete_position(position, point) for point in nearby_points)
         candidates = [structs.replace(report, position=position) for position in positions]
     for candidate in candidates:
@@ -144,7 +145,7 @@ def _complete_position(position: Point, nearby_point: Point) -> Point:
 
 def _compute_tag(report: Protocol3Report, content: bytes, key: bytes, dev_eui: str) -> bytes:
     assert report.counter is not None
-    if report.format is Format.POSITION and report.position:
+    if report.format in PARTIAL_POSITION_FORMATS and report.position:
         writer = BitWriter()
         write_point(writer, report.position)
         content += writer.to_bytes()
@@ -172,7 +173,7 @@ def _read_format(reader: BitReader) -> Format:
         if reader.read(1):
             return report_format
     field_id = reader.read(_FIELD_ID_BITS)
-    if field_id > Format.PROGRESS:
+    if field_id > Format.WIDE_BRIEF:
         raise DecodeError(f"field id {field_id} is reserved")
     return Format(field_id)
 
@@ -183,6 +184,9 @@ def _write_content(writer: BitWriter, content: Format, report: Any) -> None:  # 
         case Format.BRIEF:
             writer.write(report.status_digest, DIGEST_BITS)
             write_offset(writer, report.offset)
+        case Format.WIDE_BRIEF:
+            writer.write(report.status_digest << 2 | report.containment, DIGEST_BITS + 2)
+            _write_content(writer, Format.POSITION, report)
         case Format.WHOLE:
             _write_whole_report(writer, report)
         case Format.ENFORCEMENT:
@@ -232,6 +236,10 @@ def _read_content(reader: BitReader, content: Format, values: dict[str, Any]) ->
         case Format.BRIEF:
             values.update(status_digest=reader.read(DIGEST_BITS), offset=read_offset(reader))
             values.update(containment=Containment.CONTAINED, progress=NO_TRANSFER)
+        case Format.WIDE_BRIEF:
+            values.update(status_digest=reader.read(DIGEST_BITS), containment=_CONTAINMENTS[reader.read(2)])
+            values["progress"] = NO_TRANSFER
+            _read_content(reader, Format.POSITION, values)
         case Format.WHOLE:
             _read_whole_report(reader, values)
         case Format.ENFORCEMENT:

@@ -135,7 +135,10 @@ class Protocol3Reporter:
         if state.progress.state or is_acknowledging or self._pending_counts.keys() - {Format.AREA}:
             return Format.WHOLE
         if state.group_progress is None:
-            return Format.BRIEF if state.offset else Format.WHOLE
+            if state.offset:
+                return Format.BRIEF
+            is_routine = state.position and state.containment != Containment.ESCAPED
+            return Format.WIDE_BRIEF if is_routine and not self._pending_counts else Format.WHOLE
         return (
             Format.GROUP_PROGRESS
             if is_hurrying and state.containment != Containment.ESCAPED
@@ -186,6 +189,8 @@ class Protocol3Reporter:
             omitted_attributes += "active_receipt", "stored_receipt"
         report = structs.replace(state, earlier_receipts=(), **dict.fromkeys(omitted_attributes))
         fields = [*_STATUS_FIELDS, *(_RECEIPT_FIELDS if has_receipts else ())]
+        if report.position:
+            fields.append(Format.AREA)
         for detail, attribute in DETAILS.items():
             if detail in pending_counts:
                 candidate = structs.replace(report, **{attribute: getattr(state, attribute)})
