@@ -21,6 +21,8 @@ _POLL_INTERVAL_S = 1.0
 _POLLS_PER_TASK = 5  # This bounds the polling after the last stream has closed.
 # The client then reconnects, which lets a node shut down.
 _STREAM_DURATION_S = 30.0
+# This follows each poll without an event. A proxy cuts a response that stays silent for its read timeout.
+_HEARTBEAT = format_sse_event(comment="")
 
 SequenceNumber = Annotated[int, Field(ge=0, le=_MAX_SEQUENCE)]
 LastEventId = Annotated[int, Header(alias="Last-Event-ID", ge=0, le=_MAX_SEQUENCE)]
@@ -56,7 +58,7 @@ async def _generate_messages(
         if batch.data and not await _has_same_access(request):
             return
         after = batch.last_sequence
-        yield batch.data
+        yield batch.data or _HEARTBEAT
 
 
 async def _has_same_access(request: Request) -> bool:
