@@ -35,3 +35,14 @@ lost databases in a row, where the lead is capped so that a scheduled drill cann
 
 `test_second_restore_continues_above_the_versions_of_a_lost_database` and its neighbours in `tests/storage/test_backup.py`, and
 `test_repeated_restore_skips_the_versions_of_a_lost_restored_database` in `tests/cluster/test_archive_restore.py`.
+
+## Why no restore can close the remaining case
+
+Let a restore without a record start at `floor(t)`, since it has no other input. The restored database may issue `n` versions at once. A second
+restore `d` seconds later is safe only if `floor(t + d) >= floor(t) + n`, and a restore takes seconds. With 28 bits for 34 years, `floor` gains one
+version in 4 s. So either `n` is about 1, and a farmer who enters a plan of 100 moves after a restore waits 7 minutes, with any emergency release
+behind it, or the second restore needs another input. Collars in the field fix the 28 bits.
+
+More copies of the record, in the home directory or in etcd, would be lost in the same event as the database and its archive. The one input that always
+survives is the collars, and it is used: their reports raise the counter, and an edit that they have ignored is issued again. So no saved edit is lost and no
+status is false, but such an edit arrives two reports late. The expected failure in `tests/storage/test_backup.py` stays.

@@ -15,3 +15,9 @@ promotions can fork at the same position.
 files can replace the absent machine's history in the archive, on whose timeline no commit was acknowledged.
 
 **Test.** `test_machine_that_was_promoted_alone_rejoins_after_a_resumption` in `tests/cluster/test_resumption.py`.
+
+## A second resumption
+
+A test confirmed the second limit: both successors took the same timeline. Two resumptions always share a machine, so each now records its
+timeline in etcd, and the next one skips ten beyond that. A standby with foreign WAL on the primary's timeline also no longer gets the lease
+unless that primary has named it synchronous. It is copied again. The test is `test_second_resumption_takes_another_timeline`.

@@ -1,6 +1,7 @@
 """A database node that is killed in any phase of its own recovery rejoins, and delays no election."""
 
 import asyncio
+import shutil
 
 import pytest
 
@@ -8,7 +9,7 @@ from cuesta.cluster.tasks import run_concurrently, wait_until
 from cuesta.deploy.configuration import render_template
 from cuesta.deploy.files import write_private_file
 from cuesta.deploy.probes import query_condition, query_value
-from cuesta.deploy.recovery.replication_guard import ROLLBACK_FILE
+from cuesta.deploy.programs import find_program
 from tests.support.cluster import RowWriter, find_roles, restore_disk_image, take_disk_image
 from tests.support.database_faults import (
     BALLAST_ROW_COUNT,
@@ -134,11 +135,22 @@ async def test_failed_rewind_keeps_the_data_unless_it_has_changed_a_file(tmp_pat
     assert (tmp_path / "data/table").exists() == is_kept
 
 
-async def test_rolled_back_data_is_not_rewound(tmp_path):
-    (tmp_path / "data").mkdir()
-    (marker_path := tmp_path / "data" / ROLLBACK_FILE).touch()
+@pytest.mark.parametrize(("offset", "expected_status"), [(0, 0), (-8, 1)])
+async def test_rewind_fails_unless_the_wal_has_its_checkpoint(store, tmp_path, offset, expected_status):
+    """A primary that was rolled back can have written a checkpoint where the source has other records."""
+    primary = store.database.nodes[await store.database.find_primary()]
+    await execute_statements(primary, "SELECT pg_switch_wal()", "CHECKPOINT")
+    lsn, segment = await query_value(
+        primary.superuser_url,
+        f"SELECT ((checkpoint_lsn + {offset})::text, pg_walfile_name(checkpoint_lsn)) "
+        "FROM pg_control_checkpoint()",
+    )
+    (tmp_path / "data/pg_wal").mkdir(parents=True)
+    shutil.copy(primary.directory / "data/pg_wal" / segment, tmp_path / "data/pg_wal")
+    (tmp_path / "data/backup_label").write_text(f"CHECKPOINT LOCATION: {lsn}\n")
+    (tmp_path / "pg_waldump").symlink_to(await find_program("pg_waldump"))
     write_private_file(tmp_path / "pg_rewind", "#!/bin/sh\nexit 0")
     script = render_template("pg_rewind.sh", bin_directory=tmp_path, state_directory=tmp_path)
     process = await asyncio.create_subprocess_exec("sh", "-c", script, cwd=tmp_path)
-    assert await process.wait() == 1
-    assert marker_path.exists()
+    assert await process.wait() == expected_status
+    assert (tmp_path / "data").exists() == (expected_status == 0)

@@ -10,15 +10,12 @@ import psutil
 import pytest
 
 from cuesta.cluster.tasks import run_concurrently, wait_until
-from cuesta.deploy.probes import fetch_json, query_condition, query_value
+from cuesta.deploy.probes import fetch_json, query_condition
 from cuesta.deploy.recovery.leader_state import encode_key, fetch_leader_state
 from tests.support.cluster import RowWriter, connect_database, find_roles, restore_disk_image, take_disk_image
+from tests.support.database_faults import find_postmaster, find_wal_receiver
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
-
-
-def find_postmaster(node):
-    return psutil.Process(int((node.directory / "data" / "postmaster.pid").read_text().split()[0]))
 
 
 async def write_checkpoint(node):
@@ -87,12 +84,6 @@ async def test_postmaster_that_restarts_without_standbys_acknowledges_nothing(st
         assert not await writer.find_lost_rows()
 
 
-async def find_wal_receiver(node):
-    pid = await query_value(node.superuser_url, "SELECT pid FROM pg_stat_wal_receiver")
-    [receiver] = (process for process in node.list_processes() if process.pid == pid)
-    return receiver
-
-
 async def list_sync_values(client, first_state, last_state):
     """Return every value that the sync key has had after `first_state`."""
     values, revision = [], last_state.revisions["sync"] + 1
@@ -104,6 +95,32 @@ async def list_sync_values(client, first_state, last_state):
     return values
 
 
+@contextlib.asynccontextmanager
+async def verify_promotable_standbys(store, primary):
+    """Assert throughout the block that each standby that etcd names has flushed every acknowledged commit."""
+    addresses = [member.endpoint.address for member in store.database.etcd_members]
+    verified_counts = set()
+
+    async def verify_forever(connection):
+        while True:
+            lsn = await connection.fetchval("SELECT pg_logical_emit_message(true, '', '')")
+            if state := await fetch_leader_state(store.context.http_client, addresses):
+                names = state.list_synchronous_standbys()
+                query = "SELECT application_name FROM pg_stat_replication WHERE flush_lsn < $1"
+                assert {row[0] for row in await connection.fetch(query, lsn)}.isdisjoint(names)
+                verified_counts.add(len(names))
+            await asyncio.sleep(0.02)
+
+    async def has_verified_both_counts():
+        return verified_counts >= {1, 2}
+
+    async with connect_database(primary.superuser_url) as connection, asyncio.TaskGroup() as tasks:
+        verification = tasks.create_task(verify_forever(connection))
+        yield
+        await wait_until("one and two synchronous standbys are verified", has_verified_both_counts)
+        verification.cancel()
+
+
 async def test_commits_do_not_wait_for_a_standby_that_is_connected_but_far_behind(store):
     """Without wal_sender_timeout, a suspended receiver stays connected, as one on a slow link does."""
     primary, *standbys = (store.database.nodes[index] for index in await find_roles(store.database))
@@ -112,7 +129,11 @@ async def test_commits_do_not_wait_for_a_standby_that_is_connected_but_far_behin
     receivers = [await find_wal_receiver(standby) for standby in standbys]
     first_state = await fetch_leader_state(client, etcd_addresses)
 
-    async with RowWriter(store.database) as writer, connect_database(primary.superuser_url) as connection:
+    async with (
+        RowWriter(store.database) as writer,
+        connect_database(primary.superuser_url) as connection,
+        verify_promotable_standbys(store, primary),
+    ):
         await connection.execute("ALTER SYSTEM SET wal_sender_timeout = 0")
         await connection.execute("SELECT pg_reload_conf()")
         try:
@@ -130,7 +151,7 @@ async def test_commits_do_not_wait_for_a_standby_that_is_connected_but_far_behin
                 receiver.resume()
             await connection.execute("ALTER SYSTEM RESET wal_sender_timeout")
             await connection.execute("SELECT pg_reload_conf()")
-    await store.database.wait_until_healthy()
+        await store.database.wait_until_healthy()
     assert all(value["sync_standby"] for value in await list_sync_values(client, first_state, state))
 
 

@@ -13,7 +13,6 @@ reinitialize" without end, and the metric stays 1. `cuesta cluster up` on that d
 CONTROL=1 sends the same SIGKILL after the copy has finished.
 """
 
-import re
 import shutil
 import signal
 import time
@@ -21,24 +20,16 @@ import time
 from tests.reproductions.support.clusters import create_cluster
 from tests.reproductions.support.processes import signal_processes
 from tests.reproductions.support.ranches import Ranch
-from tests.reproductions.support.responses import send_request
+from tests.reproductions.support.replicated_store import find_standby_name, read_store_metric
 from tests.reproductions.support.shapes import build_paddock
 from tests.reproductions.support.times import wait_until
 from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
 
-def count_standbys(cluster):
-    text = send_request(cluster.read_descriptor()["nodes"][0]["url"], "", "GET", "/metrics")[1]
-    match = re.search(r"^cuesta_store_streaming_standbys (\S+)", str(text), re.MULTILINE)
-    return float(match[1]) if match else None
-
-
 def interrupt_copy(cluster):
     """Return the standby's name, or None if its copy finished before SIGKILL."""
-    assert wait_until(lambda: count_standbys(cluster) == 2, 60)
-    name = next(
-        path.parent.parent.name for path in cluster.data_directory.glob("database-*/data/standby.signal")
-    )
+    assert wait_until(lambda: read_store_metric(cluster, "streaming_standbys") == 2, 60)
+    name = find_standby_name(cluster)
     data_directory = cluster.data_directory / name / "data"
     signal_processes(cluster.list_service_pids(name), signal.SIGKILL)
     time.sleep(0.3)
@@ -59,9 +50,9 @@ def find_violations(cluster):
     Ranch(cluster).save_edit(build_paddock(0))
     name = next(filter(None, (interrupt_copy(cluster) for _ in range(5))), None)
     assert name, "every copy finished before SIGKILL"
-    if not wait_until(lambda: count_standbys(cluster) == 2, 90, 1):
+    if not wait_until(lambda: read_store_metric(cluster, "streaming_standbys") == 2, 90, 1):
         yield (
-            f"100 s after its restart, cuesta_store_streaming_standbys={count_standbys(cluster)}; "
+            f"100 s after its restart, standby_count={read_store_metric(cluster, 'streaming_standbys')}; "
             f"{name} logs: {cluster.read_log(name).splitlines()[-1]}"
         )
     cluster.stop_cluster()

@@ -27,6 +27,16 @@ CREATE_BALLAST = f"""
 """
 
 
+def find_postmaster(node):
+    return psutil.Process(int((node.directory / "data" / "postmaster.pid").read_text().split()[0]))
+
+
+async def find_wal_receiver(node):
+    pid = await probes.query_value(node.superuser_url, "SELECT pid FROM pg_stat_wal_receiver")
+    [receiver] = (process for process in node.list_processes() if process.pid == pid)
+    return receiver
+
+
 async def execute_statements(node, *statements):
     async with connect_database(node.superuser_url) as connection:
         for statement in statements:

@@ -18,6 +18,8 @@ _templates = jinja2.Environment(
 REPLICATED_NODE_COUNT = 3  # This is the smallest etcd cluster that survives the loss of a member.
 # With both standbys eligible, Patroni promotes the one with more WAL, so no commit waits for a rewind.
 SYNCHRONOUS_NODE_COUNT = 2
+# With less free space, a database node neither takes over from another nor replaces its data.
+SUFFICIENT_FREE_BYTES = 64 * 2**20
 
 # With more threads, the Go scheduler wakes several of them for each of etcd's few requests.
 ETCD_ENVIRONMENT = {"GOMAXPROCS": "1"}
@@ -42,7 +44,11 @@ POSTGRESQL_PARAMETERS = {
     "tcp_keepalives_interval": "2",
     "tcp_keepalives_count": "3",
 }
-_templates.globals.update(parameters=POSTGRESQL_PARAMETERS, synchronous_node_count=SYNCHRONOUS_NODE_COUNT)
+_templates.globals.update(
+    parameters=POSTGRESQL_PARAMETERS,
+    synchronous_node_count=SYNCHRONOUS_NODE_COUNT,
+    sufficient_free_bytes=SUFFICIENT_FREE_BYTES,
+)
 
 
 def build_tls_parameters(directory: str) -> dict[str, str]:

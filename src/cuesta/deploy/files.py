@@ -7,10 +7,11 @@ import io
 import os
 import pwd
 import re
+import shutil
 import tempfile
 from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import msgspec
 from dotenv.parser import parse_stream
@@ -18,6 +19,23 @@ from dotenv.parser import parse_stream
 from cuesta.deploy.errors import ClusterError
 
 State = TypeVar("State")
+
+
+class DiskSpace(NamedTuple):
+    free_bytes: int
+    size_bytes: int
+
+
+def measure_disk_space(directory: Path) -> DiskSpace:
+    """No byte counts as free if a file cannot be written, as for lack of inodes or of quota."""
+    size_bytes = 0
+    try:
+        size_bytes, _, free_bytes = shutil.disk_usage(directory)
+        with tempfile.TemporaryFile(buffering=0, dir=directory) as file:
+            file.write(bytes(io.DEFAULT_BUFFER_SIZE))
+    except OSError:
+        return DiskSpace(0, size_bytes)
+    return DiskSpace(free_bytes, size_bytes)
 
 
 def get_service_account() -> pwd.struct_passwd | None:
@@ -36,13 +54,17 @@ def sync_directory(directory: Path) -> None:
 
 def write_private_file(path: Path, content: str) -> None:
     """Replace `path` atomically and durably with a file of mode 0600, or 0700 if it is a script."""
-    with tempfile.NamedTemporaryFile("w", encoding="utf-8", dir=path.parent, delete=False) as file:
-        if content.startswith("#!"):
-            os.fchmod(file.fileno(), 0o700)
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-    Path(file.name).replace(path)
+    descriptor, temporary_name = tempfile.mkstemp(dir=path.parent)
+    try:
+        with os.fdopen(descriptor, "w", encoding="utf-8") as file:
+            if content.startswith("#!"):
+                os.fchmod(descriptor, 0o700)
+            file.write(content)
+            file.flush()
+            os.fsync(descriptor)
+        Path(temporary_name).replace(path)
+    finally:  # A service that restarts on a full disk would otherwise leave a file each second.
+        Path(temporary_name).unlink(missing_ok=True)
     sync_directory(path.parent)
 
 

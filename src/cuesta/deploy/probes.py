@@ -2,8 +2,8 @@
 
 import asyncio
 import json
+import os
 import ssl
-import tempfile
 from contextlib import aclosing
 from http import HTTPStatus
 from typing import Any
@@ -15,6 +15,7 @@ from cuesta.deploy.credentials import TlsIdentity
 from cuesta.network.http1 import Http1Client
 
 PROBE_TIMEOUT_S = 3
+DATABASE_ERRORS = OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError
 
 
 class Client:
@@ -30,9 +31,10 @@ class Client:
         self._tls_context.check_hostname = checks_address
         if checks_address:
             self._tls_context.load_default_certs()
-        with tempfile.NamedTemporaryFile("w") as file:  # The ssl module reads a private key only from a file.
+        # The ssl module reads a private key only from a file. This one is in memory, as the disk can be full.
+        with os.fdopen(os.memfd_create("identity"), "w") as file:
             print(identity.certificate + identity.private_key, file=file, flush=True)
-            self._tls_context.load_cert_chain(file.name)
+            self._tls_context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
 
     def get_pool(self, origin: str) -> Http1Client:
         if origin not in self._pools:
@@ -82,5 +84,5 @@ async def query_value(database_url: str, query: str) -> Any:
                 return await connection.fetchval(query)
             finally:
                 connection.terminate()
-    except (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError):
+    except DATABASE_ERRORS:
         return None

@@ -84,6 +84,22 @@ groups:
           summary: Fewer than two database standbys are streaming. One more failure stops writes.
           runbook: docs/operator/runbooks.md#cuestastandbymissing
 
+      - alert: CuestaEtcdDegraded
+        expr: max(cuesta_store_healthy_etcd_members) < 3
+        for: 5m  # A restart takes less.
+        labels: {severity: critical}
+        annotations:
+          summary: Fewer than three etcd members report that they are healthy. One more failure can stop writes.
+          runbook: docs/operator/runbooks.md#cuestaetcddegraded
+
+      - alert: CuestaStoreDiskLow
+        expr: min(cuesta_store_disk_free_ratio) < 0.1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A database disk is over 90% full. A node without space leaves the cluster.
+          runbook: docs/operator/runbooks.md#cuestastoredisklow
+
       - alert: CuestaWalArchiveStale
         expr: min(cuesta_backup_age_seconds{kind="wal"}) > 60
         for: 3m

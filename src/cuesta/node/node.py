@@ -9,7 +9,7 @@ import random
 import time
 import zlib
 from contextlib import suppress
-from math import inf, nan
+from math import inf
 
 from cuesta.api.load_balancers import STAMP_PROCEDURE, LoadBalancers, Stamp
 from cuesta.domain.clock import Clock
@@ -73,7 +73,7 @@ from cuesta.storage.connection.nodes import (
     remove_node,
     terminate_abandoned_sessions,
 )
-from cuesta.storage.connection.replication import count_streaming_standbys
+from cuesta.storage.connection.replication import fetch_redundancy
 from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.maintenance.schema import list_migration_ids
 from cuesta.storage.ranches.ranch_records import list_ranch_ids
@@ -500,10 +500,10 @@ class Node:
         )
 
     async def _poll_standbys(self) -> None:
-        standby_count = None
+        redundancy = None
         with suppress(StoreUnavailableError):
-            standby_count = await count_streaming_standbys(self.database)
-        self.metrics.streaming_standbys.set(nan if standby_count is None else standby_count)
+            redundancy = await fetch_redundancy(self.database)
+        self.metrics.record_redundancy(redundancy)
 
     async def _renew_registration(self) -> None:
         with suppress(StoreUnavailableError):

@@ -19,10 +19,13 @@ EXECUTABLE = Path(sys.executable).with_name("cuesta")
 
 
 class Cluster:
-    def __init__(self, directory, mock, node_count=1, database_node_count=1, variables=None):
+    def __init__(
+        self, directory, mock, node_count=1, database_node_count=1, variables=None, command_prefix=()
+    ):
         self.directory, self.data_directory, self.mock = directory, directory / "data", mock
         self.node_count, self.database_node_count, self.process = node_count, database_node_count, None
         self.variables = mock.build_variables() | (variables or {})
+        self.command_prefix = command_prefix
 
     def read_descriptor(self):
         with contextlib.suppress(OSError, ValueError):
@@ -32,6 +35,7 @@ class Cluster:
     def spawn_process(self, executable=EXECUTABLE):
         (self.data_directory / "cluster.json").unlink(missing_ok=True)
         command = [
+            *self.command_prefix,
             executable,
             "cluster",
             "up",

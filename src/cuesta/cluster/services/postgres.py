@@ -46,6 +46,8 @@ class StandalonePostgres(DatabaseNode):
         data_directory = self.directory / "data"
         if not data_directory.exists():
             await self._initialize_data_directory()
+        # No process of this service is running, and a damaged lock file would prevent every start.
+        (data_directory / "postmaster.pid").unlink(missing_ok=True)
         host, port = self.endpoint.listen_address.split(":")
         parameters = {**POSTGRESQL_PARAMETERS, **self._context.database_parameters}
         parameters |= {"listen_addresses": host, "port": port}

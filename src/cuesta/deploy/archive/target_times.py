@@ -15,8 +15,9 @@ from pathlib import Path
 from typing import NamedTuple
 
 from cuesta.deploy.archive.bucket import Bucket
-from cuesta.deploy.archive.wal import SEGMENT_BYTES, download_wal_file, get_segment_number, get_timeline
+from cuesta.deploy.archive.wal import download_wal_file, get_segment_number, get_timeline
 from cuesta.deploy.errors import ClusterError
+from cuesta.deploy.recovery.wal_position import SEGMENT_BYTES
 
 CLOCK_TOLERANCE = timedelta(seconds=30)
 MAX_IDLE_SEGMENT_COUNT = 8  # An idle database ends with a few segments that have only checkpoints.

@@ -15,17 +15,16 @@ from cuesta.deploy.archive.base_backups import BaseBackup, list_base_backups
 from cuesta.deploy.archive.bucket import Bucket
 from cuesta.deploy.archive.target_times import find_last_commit, parse_lsn
 from cuesta.deploy.archive.wal import (
-    SEGMENT_BYTES,
     download_wal_file,
     find_last_segment,
     find_wal_objects,
-    format_segment_name,
     get_segment_number,
     get_timeline,
     list_segments,
     list_uploads,
 )
 from cuesta.deploy.errors import ClusterError
+from cuesta.deploy.recovery.wal_position import SEGMENT_BYTES, format_segment_name
 
 TIMELINE_RANGE_SIZE = 500
 MAX_COPY_REORDERING = timedelta(seconds=30)  # A copy of a bucket writes several objects at once.

@@ -10,8 +10,9 @@ from cuesta.deploy.archive.base_backups import BaseBackup
 from cuesta.deploy.archive.bucket import Bucket
 from cuesta.deploy.archive.target_times import find_first_commit, find_last_commit
 from cuesta.deploy.archive.timelines import TIMELINE_RANGE_SIZE, list_replayed_segments, read_fork_lsns
-from cuesta.deploy.archive.wal import format_segment_name, get_timeline, list_segments
+from cuesta.deploy.archive.wal import get_timeline, list_segments
 from cuesta.deploy.errors import ClusterError
+from cuesta.deploy.recovery.wal_position import format_segment_name
 
 
 def verify_time_is_not_undone(bucket: Bucket, backup: BaseBackup, time: datetime) -> None:

@@ -20,10 +20,10 @@ from cuesta.deploy.archive.bucket import (
 )
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.probes import query_value
+from cuesta.deploy.recovery.wal_position import SEGMENT_BYTES, format_segment_name
 
 WAL_PREFIX = "wals/"
 OWNER_PREFIX = "owner/"
-SEGMENT_BYTES = 2**24
 SEGMENT_INTERVAL_S = 30  # With the time of one upload, this bounds the edits that are lost with all disks.
 SEGMENT_CHECK_INTERVAL_S = 5
 MAX_PENDING_SEGMENT_COUNT = 16
@@ -165,11 +165,6 @@ def get_segment_number(segment_name: str) -> int:
     """Return the position of a segment in the WAL, whatever its timeline."""
     high, low = divmod(int(segment_name[_TIMELINE_DIGIT_COUNT:], 16), 2**32)
     return (high << 32) // SEGMENT_BYTES + low
-
-
-def format_segment_name(timeline: int, number: int) -> str:
-    high, low = divmod(number, _SEGMENTS_PER_DIRECTORY)
-    return f"{timeline:08X}{high:08X}{low:08X}"
 
 
 def find_last_segment(bucket: Bucket, first_name: str) -> str:

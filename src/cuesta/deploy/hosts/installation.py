@@ -188,7 +188,6 @@ def _restart_if_changed(name: str, account: str, report: Callable[[str], None]) 
 
 
 def list_stopped_units(manifest: HostManifest) -> list[str]:
-    """No other check shows a stopped maintenance service."""
     problems = []
     for name in manifest.unit_accounts:
         try:

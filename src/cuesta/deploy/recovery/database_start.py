@@ -43,8 +43,17 @@ class DatabaseStartConfig(msgspec.Struct, frozen=True):
     """PostgreSQL parameters that the running nodes must have too, so that this node can connect to them."""
 
     @property
+    def nodes(self) -> dict[str, Peer]:
+        return {self.name: self.local_node, **self.peers}
+
+    @property
     def local_etcd_address(self) -> str:
-        return self.etcd_addresses[sorted([self.name, *self.peers]).index(self.name)]
+        return self.etcd_addresses[sorted(self.nodes).index(self.name)]
+
+    @property
+    def ordered_etcd_addresses(self) -> list[str]:
+        """The local member is first, because another can be on a machine that does not answer."""
+        return sorted(self.etcd_addresses, key=lambda address: address != self.local_etcd_address)
 
 
 async def prepare_database_start(config: DatabaseStartConfig, log: TextIO) -> None:

@@ -34,7 +34,7 @@ async def _are_all_nodes_idle(client: Client, config: DatabaseStartConfig) -> bo
     """A node that does not answer may still be bootstrapping."""
     for _ in range(OBSERVATION_COUNT):
         await asyncio.sleep(CHECK_INTERVAL_S)
-        for node in (config.local_node, *config.peers.values()):
+        for node in config.nodes.values():
             status = await node.fetch_status(client)
             if (status.get("role"), status.get("state")) != ("uninitialized", "stopped"):
                 return False

@@ -11,7 +11,8 @@ from cuesta.deploy.probes import Client, fetch_json
 KEY_PREFIX = "/service/cuesta/"
 LEASE_TTL_S = 20  # This equals `ttl` in patroni.yml.
 
-Key = Literal["leader", "sync", "failover", "config", "initialize", "positions"]  # Patroni ignores the last.
+# Patroni ignores the last three keys.
+Key = Literal["leader", "sync", "failover", "config", "initialize", "positions", "resumption", "witness"]
 Changes = dict[Key, dict[str, Any] | None]  # A value of None deletes the key.
 
 
@@ -34,13 +35,14 @@ class LeaderState:
         return _parse_standbys(self.values["sync"])
 
     async def fetch_last_synchronous_standbys(self, client: Client) -> list[str]:
-        """Return those of the latest revision that names any, or none if etcd has compacted that revision."""
-        names, revision = self.list_synchronous_standbys(), self.revisions["sync"]
-        while not names and revision:
+        """Return the last that the current leader has named, or none if etcd has compacted that revision."""
+        value, revision = self.values["sync"], self.revisions["sync"]
+        while value and json.loads(value).get("leader") == self.values["leader"]:
+            if names := _parse_standbys(value):
+                return names
             request = {"key": encode_key("sync"), "revision": revision - 1}
             value, revision = _decode_entry(await fetch_json(client, f"{self.api_url}/kv/range", request))
-            names = _parse_standbys(value)
-        return names
+        return []
 
     async def compare_and_set(self, client: Client, changes: Changes) -> bool:
         """Apply `changes` atomically, unless any key has changed since the read."""
@@ -72,6 +74,7 @@ class LeaderState:
         comparisons = [
             {"key": encode_key(key), "target": "MOD", "mod_revision": revision}
             for key, revision in self.revisions.items()
+            if key != "witness"  # It can change every second, and then only advances.
         ]
         result = await fetch_json(
             client, f"{self.api_url}/kv/txn", {"compare": comparisons, "success": requests}

@@ -17,4 +17,13 @@ class Peer(msgspec.Struct, frozen=True):
 
 
 def is_disconnected_standby(status: dict[str, Any]) -> bool:
-    return bool(status.get("role") == "replica" and status.get("replication_state") != "streaming")
+    is_up = status.get("state") in ("starting", "running")
+    return is_up and status.get("role") == "replica" and status.get("replication_state") != "streaming"
+
+
+def has_streaming_standby(status: dict[str, Any]) -> bool:
+    """A base backup has a sender that streams too, under another name."""
+    senders = status.get("replication", [])
+    return any(
+        sender["state"] == "streaming" and sender["application_name"] != "pg_basebackup" for sender in senders
+    )

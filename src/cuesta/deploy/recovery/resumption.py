@@ -29,7 +29,7 @@ END $$"""
 
 async def resume_writes(etcd: EtcdStartConfig, database: DatabaseStartConfig) -> None:
     """Return once one of the two reachable machines has the primary."""
-    nodes = sorted({database.name: database.local_node, **database.peers}.items())
+    nodes = sorted(database.nodes.items())
     addresses = [member.peer for _, member in sorted(etcd.members.items())]
     async with create_client(database.identity) as client:
         survivors = {
@@ -81,19 +81,27 @@ async def _attempt_promotion(
             return f"{' and '.join(names)} reported no WAL position"
         if (successor := result.find_most_advanced()) in result.stopped_names:
             return f"{successor} has the longest WAL, and has not finished starting"
-        if not await _skip_timelines(nodes[successor], result.positions[successor].timeline):
+        # The absent machine can be the successor of an earlier resumption, which no standby has followed.
+        timeline = result.positions[successor].timeline
+        resumed_timeline = state.get_object("resumption").get("timeline", 0)
+        next_timeline = max(timeline, resumed_timeline) + SKIPPED_TIMELINE_COUNT + 1
+        if not await _skip_timelines(nodes[successor], range(timeline + 1, next_timeline)):
             return f"{successor} cannot create a file in pg_wal"
-        changes = {"failover": {"member": successor}, "positions": None}
+        changes = {
+            "failover": {"member": successor},
+            "positions": None,
+            "resumption": {"timeline": next_timeline},
+        }
     await state.compare_and_set(client, changes)
     return "no database node has taken the lease"
 
 
-async def _skip_timelines(standby: Peer, timeline: int) -> bool:
-    """Keep `standby` off the timelines after `timeline`, which the absent machine can have taken alone.
+async def _skip_timelines(standby: Peer, timelines: range) -> bool:
+    """Keep `standby` off `timelines`, which the absent machine can have taken alone.
 
     On an equal timeline, Patroni would not rewind that machine. Return whether all are reserved.
     """
-    for skipped in range(timeline + 1, timeline + 1 + SKIPPED_TIMELINE_COUNT):
+    for skipped in timelines:
         path = f"pg_wal/{skipped:08X}.history"
         await query_value(standby.superuser_url, _CREATE_HISTORY.format(path=path))
         if not await query_condition(standby.superuser_url, f"SELECT (pg_stat_file('{path}')).size >= 0"):

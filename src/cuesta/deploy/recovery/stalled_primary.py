@@ -69,7 +69,7 @@ async def _observe_cluster(client: Client, config: DatabaseStartConfig) -> Obser
         return None
     received_lsns = {
         name: await _fetch_received_lsn(client, node)
-        for name, node in {config.name: config.local_node, **config.peers}.items()
+        for name, node in config.nodes.items()
         if name != primary_name
     }
     return Observation(state, primary_name, received_lsns) if all(received_lsns.values()) else None

@@ -18,7 +18,9 @@ FORK_PATTERN = re.compile(rb"^(\d+)\t(\w+)/(\w+)\t", re.MULTILINE)
 # The startup process waits for this interval only when neither pg_wal nor a primary has more WAL.
 HAS_REPLAYED_ALL_WAL = "SELECT true FROM pg_stat_activity WHERE wait_event = 'RecoveryRetrieveRetryInterval'"
 SEGMENT_BYTES = 2**24
+PAGE_BYTES = 2**13
 
+_PAGE_LSN = struct.Struct("8xQ")  # This is xlp_pageaddr in the header of a WAL page.
 _REDO_LSN = struct.Struct("40xQ")  # This is checkPointCopy.redo in pg_control.
 
 
@@ -30,13 +32,28 @@ class WalPosition(NamedTuple):
 EMPTY_DISK = WalPosition(0, 0)
 
 
+def format_segment_name(timeline: int, number: int) -> str:
+    high, low = divmod(number, 2**32 // SEGMENT_BYTES)
+    return f"{timeline:08X}{high:08X}{low:08X}"
+
+
+def is_page_current(segment_path: Path, offset: int) -> bool:
+    """Return whether the page at `offset` exists, and is not left over from before the file was recycled."""
+    start_lsn = int(segment_path.name[8:16], 16) << 32 | int(segment_path.name[16:], 16) * SEGMENT_BYTES
+    with suppress(FileNotFoundError, struct.error), segment_path.open("rb") as segment:
+        segment.seek(offset)
+        return _PAGE_LSN.unpack(segment.read(_PAGE_LSN.size)) == (start_lsn + offset,)
+    return False
+
+
 def read_last_record_position(pg_waldump: str, data_directory: Path) -> WalPosition:
     """Return the start of a stopped server's last WAL record."""
     segments = sorted((data_directory / "pg_wal").glob(SEGMENT_NAME_PATTERN), reverse=True)
     if not segments:
         return EMPTY_DISK
     last_segments: dict[int, Path] = {}
-    for segment in segments:  # Recycled segments have the highest names, and no valid record.
+    reason = "every segment is recycled"
+    for segment in (path for path in segments if is_page_current(path, 0)):
         timeline = int(segment.name[:8], 16)
         # A record can end in a later segment. The exit status is 1 also at the regular end of the WAL.
         command = [pg_waldump, str(segment), str(last_segments.setdefault(timeline, segment))]
@@ -44,10 +61,11 @@ def read_last_record_position(pg_waldump: str, data_directory: Path) -> WalPosit
         if records := RECORD_LSN_PATTERN.findall(result.stdout):
             high, low = records[-1]
             return WalPosition(timeline, int(high, 16) << 32 | int(low, 16))
-    raise ClusterError(f"{data_directory} has no readable WAL record: {result.stderr.decode().strip()}")
+        reason = result.stderr.decode().strip()
+    raise ClusterError(f"{data_directory} has no readable WAL record: {reason}")
 
 
-def read_timeline_starts(data_directory: Path) -> dict[int, int]:
+def _read_timeline_starts(data_directory: Path) -> dict[int, int]:
     """Return the first LSN of each timeline in the latest history file that is not empty, oldest first."""
     with suppress(OSError):  # A copy or rewind can move the directory.
         for path in sorted((data_directory / "pg_wal").glob("*.history"), reverse=True):
@@ -60,7 +78,7 @@ def read_timeline_starts(data_directory: Path) -> dict[int, int]:
 
 def has_wal_gap(data_directory: Path, end_lsn: int) -> bool:
     """Return whether pg_wal lacks a segment that a replay from the last checkpoint needs before `end_lsn`."""
-    if not (starts := read_timeline_starts(data_directory)):
+    if not (starts := _read_timeline_starts(data_directory)):
         return False
     try:  # The files are listed first, because a later checkpoint deletes some.
         names = {path.name for path in (data_directory / "pg_wal").iterdir()}
@@ -68,9 +86,8 @@ def has_wal_gap(data_directory: Path, end_lsn: int) -> bool:
     except (OSError, struct.error):
         return False
     for number in range(redo_lsn // SEGMENT_BYTES, end_lsn // SEGMENT_BYTES):
-        timeline = max(each for each, lsn in starts.items() if lsn // SEGMENT_BYTES <= number)
-        high, low = divmod(number, 2**32 // SEGMENT_BYTES)
-        if f"{timeline:08X}{high:08X}{low:08X}" not in names:
+        timeline = max(candidate for candidate, lsn in starts.items() if lsn // SEGMENT_BYTES <= number)
+        if format_segment_name(timeline, number) not in names:
             return True
     return False
 

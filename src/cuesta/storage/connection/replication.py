@@ -1,15 +1,30 @@
 """The redundancy of the store, as its primary reports it."""
 
+from typing import NamedTuple
+
+from cuesta.deploy.health_reports import SELECT_HEALTH_REPORTS
 from cuesta.storage.connection.database import Database
 
 
-async def count_streaming_standbys(database: Database) -> int | None:
+class Redundancy(NamedTuple):
+    streaming_standby_count: int
+    healthy_etcd_member_count: int
+    disk_free_ratio: float
+    """That of the fullest disk, or NaN if no node reports."""
+
+
+async def fetch_redundancy(database: Database) -> Redundancy | None:
     """Return None for a store without synchronous replication. The role needs pg_read_all_stats."""
     rows = await database.fetch(
-        """
-        SELECT count(*) FROM pg_stat_replication
-        WHERE state = 'streaming' AND replay_lsn IS NOT NULL  -- A base backup streams, but does not replay.
+        f"""
+        SELECT (
+                SELECT count(*) FROM pg_stat_replication
+                WHERE state = 'streaming' AND replay_lsn IS NOT NULL  -- A base backup does not replay.
+            ),
+            count(*) FILTER (WHERE is_etcd_healthy),
+            coalesce(min(free_bytes::float8 / greatest(size_bytes, 1)), 'NaN')
+        FROM ({SELECT_HEALTH_REPORTS}) AS reports
         HAVING current_setting('synchronous_standby_names') <> ''
         """
     )
-    return rows[0][0] if rows else None
+    return Redundancy(*rows[0]) if rows else None
