@@ -204,3 +204,18 @@ def test_escapes_are_distinct_if_a_return_between_them_has_arrived(arrival_order
     for run_number in arrival_order:
         log.record_acceptance(run_number, "contained" if run_number == 2 else "escaped")
     assert log.min_escape_count == expected_count
+
+
+@pytest.mark.parametrize(
+    ("reports", "expected_range"),
+    [
+        ([("escaped", 1), ("escaped", 3)], (2, 2)),  # The return between them was not heard.
+        ([("escaped", 1), ("not_entered", 1), ("escaped", 1)], (1, 1)),
+        ([("contained", 0), ("contained", 4)], (0, 2)),
+    ],
+)
+def test_escape_count_of_protocol_3_names_each_escape(reports, expected_range):
+    log = ReportLog()
+    for run_number, (containment, escape_count) in enumerate(reports):
+        log.record_acceptance(run_number, containment, escape_count)
+    assert (log.min_escape_count, log.max_escape_count) == expected_range

@@ -204,6 +204,12 @@ class WrongClock(_RanchEvent, frozen=True):
     dev_eui: str
 
 
+class Theft(_RanchEvent, frozen=True):
+    """A thief has copied a collar with its key, so P2 does not apply to that collar."""
+
+    dev_eui: str
+
+
 class Acknowledgement(_RanchEvent, frozen=True):
     """The network server is about to deliver a collar's acknowledgement of `version` for the first time."""
 
@@ -301,6 +307,7 @@ Event = (
     | AnimalListing
     | StorageLoss
     | WrongClock
+    | Theft
     | Acknowledgement
     | WebhookResponse
     | StatusRead

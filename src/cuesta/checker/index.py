@@ -43,6 +43,7 @@ class CollarHistory:
     reassignment_limit: int = 0
     herd_id: str = ""  # The collar was registered in this herd.
     is_excluded: bool = False
+    is_stolen: bool = False
     has_wrong_clock: bool = False
     registered_at: float = 0.0
     registration_confirmed_at: float = inf
@@ -186,6 +187,8 @@ class RanchHistory:
             case events.WrongClock() if not collar.has_wrong_clock:
                 collar.has_wrong_clock = True
                 collar.allow_reassignment()
+            case events.Theft():
+                collar.is_stolen = True
             case events.Exclusion():
                 collar.is_excluded = True
             case events.RegistrationResponse():

@@ -9,6 +9,8 @@ from cuesta.checker.index import CollarHistory, RanchHistory
 def check_safety(ranch: RanchHistory) -> Iterator[Violation]:
     edit_versions = {edit.saved.version for edit in ranch.edits.values() if edit.saved}
     for collar in ranch.collars.values():
+        if collar.is_stolen:
+            continue
         yield from _check_fences(ranch, collar, edit_versions)
         yield from _check_version_order(collar)
         yield from _check_handovers(ranch, collar)

@@ -143,6 +143,7 @@ class CollarSettings(_Table, frozen=True):
     short_reports: bool = True
     timed_hints: bool = True
     group_fraction: Fraction = 0.0
+    stolen_count: Annotated[int, Meta(ge=0)] = 0
     clock_drift_ppm: Annotated[float, Meta(ge=0, le=100)] = 20.0
     clock_sync_interval_s: Annotated[float, Meta(ge=0, le=86_400)] = 0.0
 

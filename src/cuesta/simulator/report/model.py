@@ -113,6 +113,7 @@ class Report(Struct, frozen=True):
     transmit_s_per_collar_day: float | None
     radio_mah_per_collar_day: float | None
     groups: GroupDelivery
+    forged_fragment_count: int
     max_downlink_payload_bytes: int
     refused_edit_count: int
     unfenced_animal_s: float

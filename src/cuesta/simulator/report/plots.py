@@ -35,6 +35,7 @@ CAUSE_LABELS: dict[DelayCause, str] = {
     "no_group": "No group",
     "no_airtime": "No airtime",
     "lost_frame": "Lost frame",
+    "forged_frame": "Forged frame",
     "lost_receipt": "Lost receipt",
     "late_webhook": "Late webhook",
     "refused_edit": "Refused edit",

@@ -102,6 +102,7 @@ def build_report(
                 _list_latencies(edits, lambda assignment: not assignment.has_groups)
             ),
         ),
+        forged_fragment_count=sum(cell.radio_use.forged_fragment_count for cell in cells),
         max_downlink_payload_bytes=max(counts.max_downlink_payload_bytes for counts in traffic),
         refused_edit_count=sum(result.refusal_count for cell in cells for result in cell.edits),
         unfenced_animal_s=round(sum(cell.unfenced_animal_s for cell in cells), 3),

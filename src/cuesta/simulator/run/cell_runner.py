@@ -4,7 +4,6 @@ import asyncio
 import time
 from math import inf
 
-from cuesta.checker import events
 from cuesta.client.api import CuestaClient
 from cuesta.simulator.run.clock import CellClock, CellLimiter, TimePublisher
 from cuesta.simulator.run.farmer import Farmer
@@ -164,18 +163,12 @@ class CellRunner(ConnectedCell):
         match output:
             case Webhook(report=report) if report is not None:
                 self._recorder.record_report(output.ranch_id, output.dev_eui, report)
-            case CollarFault(dev_eui=dev_eui, kind="wrong_clock"):
-                self._recorder.write_event(
-                    events.WrongClock(time.monotonic(), self.ranch_ids[dev_eui], dev_eui)
-                )
+            case CollarFault():
+                self._recorder.record_collar_fault(self.ranch_ids[output.dev_eui], output)
             case AnimalObserved():
                 self._recorder.record_animal(self.ranch_ids[output.dev_eui], output)
             case FenceEnforced():
                 self._recorder.record_enforcement(self.ranch_ids[output.dev_eui], output)
-            case CollarFault(kind="storage_loss", dev_eui=dev_eui):
-                self._recorder.write_event(
-                    events.StorageLoss(time.monotonic(), self.ranch_ids[dev_eui], dev_eui)
-                )
         super()._handle_output(output)
 
     def _complete_webhook(self, webhook: Webhook, status: int | None) -> None:

@@ -12,11 +12,16 @@ from cuesta.protocol.fence import Fence, convert_to_degrees
 from cuesta.schema.collars import Collar
 from cuesta.simulator.run.webhooks import is_success
 from cuesta.simulator.world.layout import CollarLayout, RanchLayout
-from cuesta.simulator.world.messages import AnimalObserved, FenceEnforced, ReportedState, Webhook
+from cuesta.simulator.world.messages import AnimalObserved, CollarFault, FenceEnforced, ReportedState, Webhook
 from cuesta.simulator.world.results import GatewayResult
 
 # This is small enough that several nodes are asked about a collar while its status changes.
 _RECENT_COLLAR_COUNT = 4
+_FAULT_EVENT_TYPES: dict[str, type[events.StorageLoss | events.WrongClock | events.Theft]] = {
+    "storage_loss": events.StorageLoss,
+    "wrong_clock": events.WrongClock,
+    "theft": events.Theft,
+}
 
 
 class Recorder(SegmentWriter):
@@ -68,6 +73,10 @@ class Recorder(SegmentWriter):
                 enforced.is_correction,
             )
         )
+
+    def record_collar_fault(self, ranch_id: str, fault: CollarFault) -> None:
+        if event_type := _FAULT_EVENT_TYPES.get(fault.kind):
+            self.write_event(event_type(time.monotonic(), ranch_id, fault.dev_eui))
 
     def record_animal(self, ranch_id: str, observed: AnimalObserved) -> None:
         if observed.dev_eui not in self.registered_dev_euis:

@@ -15,6 +15,7 @@ from cuesta.lorawan.sensitivity import (
 )
 from cuesta.simulator.world.gateway import Gateway
 from cuesta.simulator.world.interference import CollisionModel, Signal
+from cuesta.simulator.world.projection import Position
 from cuesta.simulator.world.propagation import Links
 from cuesta.simulator.world.results import LossCause
 
@@ -45,9 +46,18 @@ class UplinkSignal(Signal, eq=False):
 
 
 class DownlinkSignal(Signal, eq=False):
-    gateway: Gateway
+    source: Gateway | Position  # A position is that of a stolen collar's copy.
     eirp_dbm: float
     interferers: list["DownlinkSignal"] = field(default_factory=list)
+
+    @property
+    def is_forged(self) -> bool:
+        return not isinstance(self.source, Gateway)
+
+    def draw_power_dbm(self, links: Links) -> float:
+        if isinstance(self.source, Gateway):
+            return links.draw_received_power_dbm(self.source.index, self.eirp_dbm)
+        return links.draw_power_from_position_dbm(self.source, self.eirp_dbm)
 
 
 class Air:
@@ -86,8 +96,9 @@ class Air:
         return receptions
 
     def start_downlink(self, signal: DownlinkSignal) -> None:
-        signal.gateway.transmitting_until_s = signal.end_s
-        self.abort_receptions(signal.gateway, "half_duplex")
+        if isinstance(gateway := signal.source, Gateway):
+            gateway.transmitting_until_s = signal.end_s
+            self.abort_receptions(gateway, "half_duplex")
         for other in self._downlinks:
             if self._model.has_interference(other, signal):
                 signal.interferers.append(other)
@@ -99,20 +110,15 @@ class Air:
 
     def draw_downlink_reception(self, signal: DownlinkSignal, links: Links) -> bool:
         """Return whether the collar with `links` decodes a finished frame."""
-        is_lost = links.downlink_loss.draw_loss(signal.gateway.index)
-        power_dbm = links.draw_received_power_dbm(signal.gateway.index, signal.eirp_dbm)
-        if (
-            is_lost
-            or not signal.gateway.is_online
-            or power_dbm < get_device_sensitivity_dbm(signal.data_rate)
-        ):
+        source = signal.source
+        is_lost = isinstance(source, Gateway) and (
+            links.downlink_loss.draw_loss(source.index) or not source.is_online
+        )
+        power_dbm = signal.draw_power_dbm(links)
+        if is_lost or power_dbm < get_device_sensitivity_dbm(signal.data_rate):
             return False
         interferers = [
-            (
-                other.data_rate.spreading_factor,
-                links.draw_received_power_dbm(other.gateway.index, other.eirp_dbm),
-            )
-            for other in signal.interferers
+            (other.data_rate.spreading_factor, other.draw_power_dbm(links)) for other in signal.interferers
         ]
         return self._model.is_decodable(signal.data_rate.spreading_factor, power_dbm, interferers)
 

@@ -113,12 +113,14 @@ class CollarApplication:
         self.firmware.receive_downlink(payload.data, self._context.epoch + self._events.time_s)
         self._observe_downlink()
 
-    def receive_group_payload(self, data: bytes) -> bool:
+    def receive_group_payload(self, data: bytes, *, is_forged: bool) -> bool:
         """Return whether the collar takes the payload of a group frame."""
         context, collar = self._context, self.firmware
         assert isinstance(collar, Protocol3Collar) and collar.membership
-        context.rollout.record_payload_size(len(data))
-        header = context.group_messages.read_header(collar.membership, data)
+        header = None
+        if not is_forged:
+            context.rollout.record_payload_size(len(data))
+            header = context.group_messages.read_header(collar.membership, data)
         self._gps.take_handover_fixes(self._events.time_s)
         is_taken = collar.receive_group_frame(data, context.epoch + self._events.time_s)
         if is_taken and header:

@@ -31,6 +31,7 @@ class CellContext:
         self.group_messages = GroupMessageLog()
         self.clock_stream = self.create_stream("clocks")
         self.rollout = RolloutTracker(layout, edits, self.events)
+        self.stolen_dev_euis = {dev_eui for edit in edits for dev_eui in edit.stolen_dev_euis}
         loops_by_herd = {(edit.ranch_id, edit.herd_id): edit.loop for edit in edits if edit.loop}
         self._loops_by_animal_id = {
             collar.animal_id: loop

@@ -10,6 +10,7 @@ DelayCause = Literal[
     "no_group",
     "no_airtime",
     "lost_frame",
+    "forged_frame",
     "lost_receipt",
     "late_webhook",
     "refused_edit",
@@ -29,6 +30,7 @@ class UplinkOutcome(IntFlag):
     FRAME_TRANSMITTED = auto()  # A gateway transmitted to the collar or to its group.
     FRAME_RECEIVED = auto()
     FRAGMENT_RECEIVED = auto()
+    FORGED_FRAME_RECEIVED = auto()
 
 
 class DelayLog:
@@ -75,6 +77,8 @@ def _classify_uplink(outcome: UplinkOutcome, is_complete: bool) -> DelayCause:
         return "backend_fault" if UplinkOutcome.WEBHOOK_FAILED in outcome else "late_webhook"
     if is_complete:
         return "lost_receipt"
+    if UplinkOutcome.FORGED_FRAME_RECEIVED in outcome:
+        return "forged_frame"
     is_frame_lost = UplinkOutcome.FRAME_TRANSMITTED in outcome and UplinkOutcome.FRAME_RECEIVED not in outcome
     if is_frame_lost or UplinkOutcome.HEARD not in outcome:
         return "lost_frame"

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from cuesta.protocol.fence import NO_FENCE, Fence, Point, Ring, convert_to_degrees
 from cuesta.simulator.scenario import REQUIRED_FENCE_COUNTS, Scenario, ScenarioError
 from cuesta.simulator.world.fence_shapes import draw_new_ring, draw_redrawn_ring, draw_strip_ring
+from cuesta.simulator.world.firmware import draw_protocol
 from cuesta.simulator.world.layout import HerdLayout, RanchLayout, build_layout
 from cuesta.simulator.world.paddock_loop import Paddock, draw_loop, find_opening_corners
 from cuesta.simulator.world.projection import Position, Projection
@@ -37,6 +38,7 @@ class PlannedEdit(Struct, frozen=True):
     measured: bool
     loop: tuple[Paddock, ...] = ()  # This is set on the first edit of the herd that has shape "rotate".
     is_release: bool = False
+    stolen_dev_euis: tuple[str, ...] = ()  # This is set on the first edit of the herd.
 
     @property
     def fence(self) -> Fence:
@@ -55,10 +57,11 @@ class _HerdPlan:
     ranch_center: Position
     # Each call is a time, a wave index and a repeat index.
     calls: list[tuple[float, int, int]] = field(default_factory=list)
+    stolen_dev_euis: tuple[str, ...] = ()
 
 
 def plan_edits(scenario: Scenario) -> list[PlannedEdit]:
-    """Return the edits in order of time. Raise ScenarioError if a wave has no eligible herd."""
+    """Return the edits in order of time. Raise ScenarioError if too few herds or collars are eligible."""
     whole_fleet = replace(scenario.fleet, only_ranches=(), extra_gateways={}, gateway_sites={})
     all_cells = build_layout(replace(scenario, fleet=whole_fleet))
     herds = [
@@ -83,6 +86,7 @@ def plan_edits(scenario: Scenario) -> list[PlannedEdit]:
             ]
         selected = list(times_s)
         selected_by_start[wave.start_s].update(selected)
+    _select_stolen_collars(scenario, herds)
     cells = build_layout(scenario) if scenario.fleet.only_ranches else all_cells
     cell_indexes = {ranch.ranch_id: cell.index for cell in cells for ranch in cell.ranches}
     edits = [
@@ -125,6 +129,25 @@ def _select_herds(
             f'start_s, or has too few earlier fences for shape "{wave.shape}"'
         )
     return selected
+
+
+def _select_stolen_collars(scenario: Scenario, herds: list[_HerdPlan]) -> None:
+    if not (stolen_count := scenario.collar.stolen_count):
+        return
+    candidates = [
+        (herd, collar.dev_eui)
+        for herd in herds
+        if herd.calls
+        for collar in herd.layout.collars
+        if draw_protocol(scenario, collar.dev_eui) == 3
+    ]
+    if stolen_count > len(candidates):
+        raise ScenarioError(
+            f"collar.stolen_count is {stolen_count}, but the herds that get edits have {len(candidates)} "
+            "collars of protocol 3; raise collar.group_fraction"
+        )
+    for herd, dev_eui in create_stream(scenario.seed, "stolen").sample(candidates, stolen_count):
+        herd.stolen_dev_euis += (dev_eui,)
 
 
 def _draw_herd_edits(scenario: Scenario, herd: _HerdPlan, cell_index: int) -> list[PlannedEdit]:
@@ -175,6 +198,7 @@ def _draw_herd_edits(scenario: Scenario, herd: _HerdPlan, cell_index: int) -> li
                 measured=wave.measured,
                 loop=loop,
                 is_release=wave.shape == "release",
+                stolen_dev_euis=() if edits else herd.stolen_dev_euis,
             )
         )
     return edits

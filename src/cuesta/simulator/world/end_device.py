@@ -37,6 +37,7 @@ from cuesta.simulator.world.radio_log import RadioLogger
 from cuesta.simulator.world.randomness import draw_event
 from cuesta.simulator.world.receiver import ListeningWindow, Receiver
 from cuesta.simulator.world.results import LinkResult
+from cuesta.simulator.world.stolen_copy import FrameTransmitter, StolenCopy
 
 MAX_DOWNLINK_AIRTIME_S = 3.0  # A 51-byte payload takes 2.8 s at SF12.
 MAX_BACKOFF_S = 2.0  # This spreads the uplinks that are sent as soon as possible.
@@ -147,6 +148,11 @@ class EndDevice:
         group = self._member.group if self._member else None
         return group.address if group else None
 
+    def create_stolen_copy(self, context: CellContext, transmit_frame: FrameTransmitter) -> StolenCopy:
+        firmware, key = self._application.firmware, self._layout.get_key(context.fleet_key)
+        assert isinstance(firmware, Protocol3Collar)
+        return StolenCopy(context, firmware, key, self._application.animal, transmit_frame)
+
     def charge_service_time(self) -> None:
         """Add the time in service that has passed since the previous call."""
         until_s = max(self._charged_until_s, min(self._events.time_s, self._stop_time_s))
@@ -185,7 +191,7 @@ class EndDevice:
         self._cancel_uplink()
         self._schedule_next_uplink()
 
-    def receive_group_frame(self, window: ListeningWindow, phy_payload: bytes) -> None:
+    def receive_group_frame(self, window: ListeningWindow, phy_payload: bytes, *, is_forged: bool) -> None:
         if (
             self._layout.is_deaf
             or self._events.time_s >= self._stop_time_s
@@ -193,10 +199,13 @@ class EndDevice:
             or not self._application.is_in_coverage()
         ):
             return
-        self._rollout.record_outcome(self._layout.dev_eui, UplinkOutcome.FRAME_RECEIVED)
-        payload = self._member.decode_frame(window, phy_payload)
-        if payload is not None and self._application.receive_group_payload(payload):
-            self._use.group_fragment_count += 1
+        outcome = UplinkOutcome.FORGED_FRAME_RECEIVED if is_forged else UplinkOutcome.FRAME_RECEIVED
+        self._rollout.record_outcome(self._layout.dev_eui, outcome)
+        if (payload := self._member.decode_frame(window, phy_payload)) is None:
+            return
+        self._use.forged_fragment_count += is_forged
+        if self._application.receive_group_payload(payload, is_forged=is_forged):
+            self._use.group_fragment_count += not is_forged
             self._record_fragment(payload, is_multicast=True)
             self._cancel_uplink()
             self._schedule_next_uplink()

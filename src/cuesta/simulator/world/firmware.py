@@ -4,7 +4,6 @@ from typing import Literal
 
 from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.collar import Collar
-from cuesta.protocol.tags import derive_collar_key
 from cuesta.protocol.v3.collar import Protocol3Collar
 from cuesta.protocol.v3.signatures import derive_signing_key
 from cuesta.simulator.scenario import Scenario
@@ -25,7 +24,7 @@ def draw_protocol(scenario: Scenario, dev_eui: str) -> Literal[1, 2, 3]:
 
 def create_firmware(scenario: Scenario, layout: CollarLayout, fleet_key: bytes) -> Collar:
     settings, dev_eui = scenario.collar, layout.dev_eui
-    key = layout.key or derive_collar_key(fleet_key, dev_eui)
+    key = layout.get_key(fleet_key)
     protocol = draw_protocol(scenario, dev_eui)
     capabilities = Capabilities(
         library_size=settings.library_size,

@@ -14,6 +14,7 @@ from msgspec import Struct, structs
 
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import snap_point
+from cuesta.protocol.tags import derive_collar_key
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.projection import Position, Projection
 from cuesta.simulator.world.randomness import create_stream, draw_event
@@ -61,6 +62,9 @@ class CollarLayout(Struct, frozen=True, gc=False):
     @property
     def is_reachable(self) -> bool:
         return self.silent_from_s == inf and not self.is_deaf
+
+    def get_key(self, fleet_key: bytes) -> bytes:
+        return self.key or derive_collar_key(fleet_key, self.dev_eui)
 
 
 class HerdLayout(Struct, frozen=True):

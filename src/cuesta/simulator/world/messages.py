@@ -71,7 +71,7 @@ class CollarFault(Struct, frozen=True, gc=False):
 
     time_s: float
     dev_eui: str
-    kind: Literal["reboot", "rejoin", "storage_loss", "wrong_clock"]
+    kind: Literal["reboot", "rejoin", "storage_loss", "wrong_clock", "theft"]
 
 
 class DownlinkTransmitted(Struct, frozen=True, gc=False):

@@ -59,6 +59,7 @@ class Links:
         self.set_position(position)
 
     def set_position(self, position: Position) -> None:
+        self._position = position
         self.mean_losses_db = [
             compute_path_loss_db(dist(position, gateway_position), self._radio) + shadowing_db
             for gateway_position, shadowing_db in zip(
@@ -67,6 +68,13 @@ class Links:
         ]
 
     def draw_received_power_dbm(self, gateway_index: int, eirp_dbm: float) -> float:
-        return (
-            eirp_dbm - self.mean_losses_db[gateway_index] + self._stream.gauss(0, self._radio.fading_sigma_db)
+        return self._draw_faded_power_dbm(eirp_dbm - self.mean_losses_db[gateway_index])
+
+    def draw_power_from_position_dbm(self, position: Position, eirp_dbm: float) -> float:
+        """Draw the power of a transmitter that is no gateway. Its link has no shadowing."""
+        return self._draw_faded_power_dbm(
+            eirp_dbm - compute_path_loss_db(dist(position, self._position), self._radio)
         )
+
+    def _draw_faded_power_dbm(self, mean_dbm: float) -> float:
+        return mean_dbm + self._stream.gauss(0, self._radio.fading_sigma_db)

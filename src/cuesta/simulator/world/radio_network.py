@@ -16,6 +16,7 @@ from cuesta.simulator.world.end_device import DataRateSelector, EndDevice, Trans
 from cuesta.simulator.world.gateway import Gateway
 from cuesta.simulator.world.interference import CollisionModel
 from cuesta.simulator.world.mac import DeviceMac
+from cuesta.simulator.world.projection import Position
 from cuesta.simulator.world.propagation import Links
 from cuesta.simulator.world.radio_log import RadioLogger
 from cuesta.simulator.world.receiver import ListeningWindow
@@ -47,6 +48,11 @@ class RadioNetwork:
         # left.
         self._members: defaultdict[int, dict[str, EndDevice]] = defaultdict(dict)
         self._devices = self._create_devices(gateways, create_mac)
+        self._stolen_copies = [
+            device.create_stolen_copy(context, self._transmit_forged_frame)
+            for dev_eui, device in self._devices.items()
+            if dev_eui in context.stolen_dev_euis
+        ]
         for edit in context.rollout.list_measured_edits():
             self._events.schedule(edit.at_s, self._record_links, edit)
 
@@ -95,6 +101,8 @@ class RadioNetwork:
     def stop_collars(self) -> None:
         for device in self._devices.values():
             device.stop_transmitting()
+        for stolen_copy in self._stolen_copies:
+            stolen_copy.stop()
 
     def get_result(self) -> CellResult:
         for device in self._devices.values():
@@ -188,6 +196,14 @@ class RadioNetwork:
         self._events.schedule(signal.end_s, self._air.finish_downlink, signal)
         return signal
 
+    def _transmit_forged_frame(self, position: Position, channel: Channel, phy_payload: bytes) -> None:
+        start_s = self._events.time_s
+        end_s = start_s + compute_airtime_s(len(phy_payload), channel.data_rate, crc_enabled=False)
+        signal = DownlinkSignal(start_s, end_s, *channel, position, self._context.region.device_eirp_dbm)
+        self._air.start_downlink(signal)
+        self._events.schedule(end_s, self._air.finish_downlink, signal)
+        self._start_group_frame(signal, phy_payload)
+
     def _start_group_frame(self, signal: DownlinkSignal, phy_payload: bytes) -> None:
         _, address, _, _ = DATA_HEADER.unpack_from(phy_payload)
         members = {
@@ -195,7 +211,10 @@ class RadioNetwork:
             for dev_eui, device in self._members[address].items()
             if device.group_address == address
         }
-        self._context.rollout.record_group_frame(list(members))
+        if not signal.is_forged:
+            self._context.rollout.record_group_frame(list(members))
+            for stolen_copy in self._stolen_copies:
+                self._events.schedule(signal.end_s, stolen_copy.hear_frame, phy_payload)
         for device in members.values():
             if window := device.receiver.detect_group_frame(signal):
                 self._events.schedule(
@@ -208,4 +227,4 @@ class RadioNetwork:
         """Several gateways can transmit in one window, and the collar decodes at most one of their frames."""
         if not window.has_decoded_frame and self._air.draw_downlink_reception(signal, device.links):
             window.has_decoded_frame = True
-            device.receive_group_frame(window, phy_payload)
+            device.receive_group_frame(window, phy_payload, is_forged=signal.is_forged)
