@@ -1,5 +1,7 @@
+import numpy as np
 import pytest
 
+from cuesta.simulator.report.lower_bound.batches import BatchSet, bound_success_probability
 from cuesta.simulator.report.lower_bound.search import compute_lower_bound
 from cuesta.simulator.report.summary import build_report
 from cuesta.simulator.scenario_loading import load_scenario
@@ -66,7 +68,21 @@ def test_collars_with_groups_share_downlinks_and_the_luck_of_their_burst_time():
         return compute_lower_bound(load_scenario("dawn"), [cell]).p99_s
 
     assert 280 < compute_bound_s(herd_count=300) < 310
-    assert compute_bound_s(herd_count=1) == 0
+    # One herd can be edited just before its burst. All of 12 are within x of theirs with chance (x / 300)^12.
+    assert compute_bound_s(herd_count=1) <= 10
+    assert 155 < compute_bound_s(herd_count=12) - 10 <= 300 * 0.001 ** (1 / 12)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_bound_on_few_late_collars_exceeds_their_sampled_probability(seed):
+    generator = np.random.default_rng(seed)
+    sizes, late_shares = generator.integers(1, 200, 30), generator.uniform(0, 0.3, 30)
+    demands = [type("Demand", (), {"collar_count": int(size)}) for size in sizes]
+    batch_sets = [BatchSet([demand], demand.collar_count) for demand in demands]
+    timely_counts = dict(zip(demands, sizes * (1 - late_shares), strict=True))
+    bound = bound_success_probability(batch_sets, timely_counts, 0.01 * sizes.sum())
+    sampled = np.mean((generator.random((200_000, 30)) < late_shares) @ sizes <= 0.01 * sizes.sum())
+    assert sampled < bound < 6 * sampled
 
 
 class InformedDriver(CellDriver):

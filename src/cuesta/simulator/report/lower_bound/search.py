@@ -1,13 +1,13 @@
 """Finds the lowest latency within which 99% of the fleet's assignments can be confirmed."""
 
 from bisect import bisect_left
-from collections import defaultdict
 from collections.abc import Callable, Sequence
 from math import ceil, inf, sqrt
 
 import numpy as np
 from msgspec import Struct
 
+from cuesta.simulator.report.lower_bound.batches import bound_success_probability, list_batch_sets
 from cuesta.simulator.report.lower_bound.capacity import compute_max_confirmations
 from cuesta.simulator.report.lower_bound.demands import Demand, list_demands
 from cuesta.simulator.report.lower_bound.link_latency import sample_latencies
@@ -16,6 +16,7 @@ from cuesta.simulator.world.results import CellResult
 
 MIN_SAMPLE_COUNT = 50_000
 RESOLUTION_S = 5
+MAX_SUCCESS_PROBABILITY = 0.001
 _SOLVER_TOLERANCE = 1e-6
 
 
@@ -35,15 +36,16 @@ def compute_lower_bound(
     samples_per_collar = ceil(MIN_SAMPLE_COUNT / assignment_count)
     generator = np.random.default_rng(scenario.seed)
     samples = {
-        each: sample_latencies(
-            scenario, each, samples_per_collar, generator, can_select_gateway=can_select_gateway
+        demand: sample_latencies(
+            scenario, demand, samples_per_collar, generator, can_select_gateway=can_select_gateway
         )
-        for each in all_demands
+        for demand in all_demands
     }
-    late_count = 0.01 * assignment_count
+    batch_sets = [batch_set for demands in cell_demands for batch_set in list_batch_sets(demands)]
+    late_count = max_late_count = 0.01 * assignment_count
     if can_select_gateway:
         # A Poisson count of late batches falls that far once in 1,000 runs.
-        batch_size = max(map(_count_correlated_collars, cell_demands))
+        batch_size = max(batch_set.batch_size for batch_set in batch_sets)
         late_count = batch_size * (sqrt(late_count / batch_size + 1) + 1.65) ** 2
     required_count = assignment_count - late_count
     uncongested_from_s = [inf] * len(cells)  # From this latency on, a cell needs no linear program.
@@ -52,7 +54,13 @@ def compute_lower_bound(
         return float(np.searchsorted(samples[demand], latency_s, "right")) / samples_per_collar
 
     def do_links_suffice(latency_s: float) -> bool:
-        return sum(count_timely_collars(demand, latency_s) for demand in all_demands) >= required_count
+        timely_counts = {demand: count_timely_collars(demand, latency_s) for demand in all_demands}
+        if can_select_gateway:
+            return (
+                bound_success_probability(batch_sets, timely_counts, max_late_count)
+                >= MAX_SUCCESS_PROBABILITY
+            )
+        return sum(timely_counts.values()) >= required_count
 
     def does_capacity_suffice(latency_s: float) -> bool:
         count = sum(count_timely_collars(demand, latency_s) for demand in all_demands)
@@ -68,15 +76,6 @@ def compute_lower_bound(
     links_p99_s = _find_highest_insufficient(do_links_suffice, 0, scenario.max_duration_s)
     p99_s = _find_highest_insufficient(does_capacity_suffice, links_p99_s, scenario.max_duration_s)
     return LowerBound(links_p99_s, p99_s)
-
-
-def _count_correlated_collars(demands: Sequence[Demand]) -> int:
-    """Collars with groups that are edited together can report together, so all are early or all late."""
-    counts: dict[float, int] = defaultdict(int)  # The key is the time of the edit.
-    for demand in demands:
-        if demand.has_groups:
-            counts[demand.start_s] += demand.collar_count
-    return max(counts.values(), default=1)
 
 
 def _find_highest_insufficient(is_sufficient: Callable[[float], bool], low_s: int, max_s: float) -> int:
