@@ -52,7 +52,11 @@ def generate_overrides(seed):
     return overrides
 
 
-if __name__ == "__main__":
+def print_options(generate):
     seed = int(sys.argv[1])
-    options = [f"--set={key}={value}" for key, value in generate_overrides(seed).items()]
+    options = [f"--set={key}={value}" for key, value in generate(seed).items()]
     print(shlex.join(["dawn", f"--seed={seed}", *options]))
+
+
+if __name__ == "__main__":
+    print_options(generate_overrides)

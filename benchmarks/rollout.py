@@ -15,6 +15,7 @@ from typing import NamedTuple
 import msgspec
 
 from benchmarks.generated_scenarios import generate_overrides
+from benchmarks.hard_scenarios import generate_hard_overrides
 from benchmarks.in_process import run_scenario
 from benchmarks.system_runs import TENTH_SIZE, execute_run, format_overrides
 from cuesta.simulator.run.options import list_default_overrides
@@ -145,6 +146,7 @@ SUITES = {
         for name in ("dawn", "season", "week", "storm", "field", "rotation")
     ],
     "generated": [Case("generated", "dawn", {}, ("default",))],  # Each seed is another scenario.
+    "hard": [Case("hard", "dawn", {}, ("default",))],  # Each seed is another scenario.
     "learned-limit": [
         Case(
             f"limit-{limit}-{name}",
@@ -213,6 +215,7 @@ def format_figures(report):
         f"unfenced {report['unfenced_animal_s']:.0f} s, "
         f"closing {report['handovers']['closing_delay_s']['max']} s, "
         f"stimuli {report['handovers']['walking_stimulus_count']}, "
+        f"slowest 1% {report['slowest_percent_causes']}, "
         f"unconfirmed {report['unconfirmed_count']}, violations {len(report['violations'])}"
     )
 
@@ -234,6 +237,8 @@ def main():
         directory = options.output / f"{case.name}-{policy_name}-{seed}"
         if case.name.startswith("generated"):
             case = case._replace(overrides=generate_overrides(seed) | case.overrides)
+        elif case.name == "hard":
+            case = case._replace(overrides=generate_hard_overrides(seed))
         if options.in_process:
             simulate_in_process(pool, case, seed, POLICIES[policy_name], directory)
         else:

@@ -2,6 +2,7 @@ import re
 
 import pytest
 
+from benchmarks.hard_scenarios import KINDS, generate_hard_overrides, list_kinds
 from cuesta.simulator.scenario import EditWave, Fault, Scenario, ScenarioError
 from cuesta.simulator.scenario_loading import list_packaged_scenarios, load_scenario
 
@@ -99,3 +100,10 @@ def test_missing_file_lists_the_packaged_scenarios(tmp_path):
 def test_file_without_a_name_takes_its_stem(tmp_path):
     (tmp_path / "dusk.toml").write_text("seed = 7\r\n", encoding="utf-8-sig")
     assert load_scenario(tmp_path / "dusk.toml") == Scenario("dusk", seed=7)
+
+
+def test_generated_hard_mornings_are_valid_and_odd_seeds_have_every_kind():
+    for seed in range(3980, 4040):
+        overrides = [f"{key}={value}" for key, value in generate_hard_overrides(seed).items()]
+        assert load_scenario("dawn", overrides, seed).collar.group_fraction >= 0.8
+    assert {kind for seed in range(3001, 3019, 2) for kind in list_kinds(seed)} == KINDS.keys()
