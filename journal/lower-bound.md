@@ -37,3 +37,27 @@ was 24.6 against 30.8 min in the third column.
 ChirpStack never passes over a gateway, so its choice seemed to bind every scheduler. It does not provably: a gateway that is transmitting, or whose copy
 of the uplink collides, is no candidate, and a scheduler causes both. We found no useful limit on that, so the bound is unchanged. In the
 [surrogate](scheduling-by-cell.md#where-the-remaining-minutes-go), a free choice of gateway shortens the generated scenarios' p99 by 21%.
+
+## The margin for luck with groups
+
+With groups the bound fell to 0 or 10 s on some workloads. The collars of one edit can share a burst, so they are one sample, and the Poisson
+margin treated every sample as if it had the size of the largest. Chernoff's bound now takes each batch at its own size. Within a batch it
+assumes that all collars are late or none, which gives the highest moment generating function of any dependence. Seed 201, in process, shared-key groups, in seconds:
+
+| Workload | Poisson margin | Chernoff | Measured p99 |
+|---|---|---|---|
+| A tenth of `dawn` | 215 | 230 | 349 |
+| 4 ranches of `dawn` | 20 | 125 | 516 |
+| A release of 14 ranches | 0 | 170 | 324 |
+| The same, with `ranch_size_sigma = 1.5` | 0 | 145 | 463 |
+| 4 ranches by unicast | 1,695 | 1,695 | 2,268 |
+
+For 12 equal herds the exact value is known, 300 s times the twelfth root of 0.001, and a test holds the result within 15 s of it.
+
+Not repaired:
+
+- An edit within two hours of the herd's previous one still gets about 10 s. A slow scheduler really can have those collars polling, so no shorter limit holds for every scheduler.
+- A group member is granted a free fragment every few seconds, although a group frame takes 30 s and a quick unicast costs airtime. Charging either would add about a minute.
+- The run's own time to the first report would be a tight bound, near 290 s. It depends on the burst times that this scheduler chose, so it is reported as a phase instead.
+- Cells count as independent. A scheduler that gave every cell the same burst time could beat the bound of a simultaneous release by luck.
+- Nobody but its author has checked the argument.
