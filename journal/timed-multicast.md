@@ -29,7 +29,7 @@ So The Things Stack is used through its API, and ChirpStack is bypassed through 
 error line in ChirpStack's log for each frame, because it sees the acknowledgement of a downlink that it did not send. In return,
 ChirpStack stores nothing, and a gateway's refusal is known at once.
 
-Without GPS, the error equals the delay of one uplink on the backhaul, which on a cellular link exceeds the tolerance. The server also dropped
+Without GPS, the frame is early by the delay of one uplink on the backhaul plus half the median round trip, which on a cellular link exceeds the tolerance. The server also dropped
 every frame until the gateway had acknowledged five downlinks. Only gateways whose uplinks carry GPS time are therefore used.
 
 ## Who owns the frame counter?

@@ -1,5 +1,8 @@
-"""Group delivery keeps all promises while nodes fail, and members lose their storage or leave coverage."""
+"""Group delivery keeps all promises while nodes fail, members leave coverage, and thieves forge frames."""
 
+from cuesta.checker.events import Theft
+from cuesta.checker.history import read_history
+from cuesta.simulator.run.simulation import HISTORY_FILENAME
 from tests.support.simulation import assert_success, run_scenario
 
 OVERRIDES = [
@@ -19,3 +22,11 @@ async def test_promises_hold_with_groups_under_faults(tmp_path):
     report = await run_scenario("short_chaos", tmp_path, OVERRIDES)
     assert_success(report)
     assert min(report.groups.received_fragment_count, report.groups.received_unicast_fragment_count) > 0
+
+
+async def test_herds_with_stolen_collars_confirm_only_their_own_fences(tmp_path):
+    overrides = [*OVERRIDES, "backend={node_count=1}", "faults=[]", "collar.stolen_count=4"]
+    report = await run_scenario("short_chaos", tmp_path, overrides)
+    assert_success(report)
+    assert report.forged_fragment_count > 0
+    assert sum(isinstance(event, Theft) for event in read_history(tmp_path / HISTORY_FILENAME)) == 4

@@ -171,4 +171,9 @@ def _print_report(report: Report) -> None:
         f"\nAssignments: {confirmed_count:,} confirmed, {report.unconfirmed_count:,} unconfirmed, "
         f"{report.unreachable_count:,} unreachable."
     )
+    if causes := report.slowest_percent_causes:
+        counts = ", ".join(f"{cause.replace('_', ' ')} {count:,}" for cause, count in causes.items())
+        stdout.print(f"Causes of the slowest 1%: {counts}.")
+    if report.scenario.collar.stolen_count:
+        stdout.print(f"Forged fragments that passed the LoRaWAN checks: {report.forged_fragment_count:,}.")
     print_violations(msgspec.convert(report.violations, list[Violation]))
