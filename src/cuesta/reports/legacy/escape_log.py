@@ -71,7 +71,7 @@ class InferredEscape(Escape):
         # If the highest counters continue, the reports before were old ones and no counter reset.
         were_old = is_ambiguous(self.first) and is_ambiguous(last) and report.arrival is Arrival.HIGHEST
         max_gap = 1 if self.first.arrival is last.arrival is Arrival.UNORDERED else MAX_PROVEN_FRAME_GAP
-        if were_old and get_frame_gap(last, report) > max_gap:
+        if were_old and get_frame_gap(last, report) > max_gap and not is_next_report(last, report):
             return False
         if self.may_precede_forgotten_report(report) and not is_next_report(last, report):
             # No return was forgotten if the collar needed all missing counters for its reports since then.
