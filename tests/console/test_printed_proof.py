@@ -96,3 +96,12 @@ def test_a_printed_proof_opens_with_the_held_fences_after_a_change_of_herd_in_a_
     expect(desktop.locator("h2:has(.key-fence)")).to_contain_text(
         [f"Version {version}:" for version in row_versions]
     )
+
+
+def test_a_herds_history_names_the_animals_that_left(ranch, page):
+    ranch.move_herd("cows", "Home")
+    ranch.call_api("DELETE", "/collars/Bella")
+    ranch.call_api("POST", "/collars/Canción/replace", dev_eui=f"F{ranch.dev_euis['Canción'][1:]}")
+    ranch.sign_in(page)
+    follow_link(page, "cows", "History and proof")
+    expect(page.locator(".row")).to_contain_text(["New collar for Canción", "Left the herd: Bella"])

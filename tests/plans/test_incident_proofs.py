@@ -148,3 +148,10 @@ async def test_a_ranchs_waiting_proofs_leave_a_slot_for_another_ranch(monkeypatc
         with pytest.raises(ProblemError, match="other proofs of ranch 'busy'"):
             await waiting_request
     assert await request_proof("busy") == "busy"
+
+
+async def test_a_spanish_page_names_the_administrator_in_spanish(server, farmer):
+    path = f"/v1/ranches/{farmer.ranch.id}"
+    edit = await server.send_request("POST", f"{path}/edits", {"herd_id": "heifers", "paddock_id": "B"})
+    page = await server.send_request("GET", f"{path}/proof.html?edit_id={edit.json['id']}&language=es")
+    assert "por el administrador" in page.text

@@ -1,11 +1,11 @@
 """Routes that list and revert changes, and the emergency release."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
-from typing import Annotated, Any
+from typing import Annotated, Any, get_args
 
 from fastapi import Query
 
@@ -16,9 +16,10 @@ from cuesta.api.edit_views import convert_edit, convert_reversal, convert_saved_
 from cuesta.api.operations import Operation, PlanOperation
 from cuesta.api.paging import Limit
 from cuesta.api.route_class import create_router
+from cuesta.domain.change_sets import UndoableKind
 from cuesta.domain.timelines import get_due_move
 from cuesta.schema.base import DEFAULT_PAGE_SIZE, MAX_EDIT_PAGE_SIZE, Page, RanchId, ResourceId
-from cuesta.schema.changes import RecordedChange
+from cuesta.schema.changes import DepartedCollar, RecordedChange
 from cuesta.schema.edits import RejoinRequest, Reversal, SavedEdit, ScheduledMovePolicy
 from cuesta.schema.herds import Release, ReleaseRequest
 from cuesta.storage.connection.database import BULK_TIMEOUT_S
@@ -28,6 +29,7 @@ from cuesta.storage.operations.submissions import Outcome, Submission
 from cuesta.storage.plans import change_records
 from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.progress.release_status import fetch_release_status
+from cuesta.storage.proofs.history import fetch_herd_departures
 from cuesta.storage.ranches.attempts import pin_version
 from cuesta.storage.ranches.transactions import LockedRanch
 
@@ -83,8 +85,10 @@ async def list_changes(
     async with context.read_ranch(ranch_id) as ranch:
         records = await change_records.list_changes(ranch, herd_id=herd_id, after=cursor, limit=limit + 1)
         herd_key = next(iter((await load_plans(ranch, [herd_id], with_collars=False)).herds), "")
+        times = {record.header.created_at for record in records if _can_remove_collars(record)}
+        departures = await fetch_herd_departures(ranch, herd_key, times) if herd_key and times else {}
     items = await asyncio.to_thread(
-        lambda: [_convert_record(record, herd_key, herd_id) for record in records[:limit]]
+        lambda: [_convert_record(record, herd_key, herd_id, departures) for record in records[:limit]]
     )
     return Page(items=items, next_cursor=str(records[limit - 1].revision) if records[limit:] else None)
 
@@ -157,11 +161,20 @@ async def _undo_latest_change(
             return convert_reversal(await _extend_timeout(operation).run(save_unless_overtaken))
 
 
+def _can_remove_collars(record: change_records.ChangeRecord) -> bool:
+    return record.header.kind not in get_args(UndoableKind)
+
+
 def _convert_record(
-    record: change_records.ChangeRecord, herd_key: str, herd_id: str | None
+    record: change_records.ChangeRecord,
+    herd_key: str,
+    herd_id: str | None,
+    departures: Mapping[float, list[dict[str, str | None]]],
 ) -> RecordedChange:
+    departed_collars = departures.get(record.header.created_at, []) if _can_remove_collars(record) else []
     return RecordedChange(
         **dict(convert_change(record)),
         herd_id=record.summary.change_set.herd_ids.get(herd_key, herd_id),
         warnings=convert_warnings(record.summary.warnings),
+        departed_collars=list(map(DepartedCollar.model_validate, departed_collars)),
     )

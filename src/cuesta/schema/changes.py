@@ -66,11 +66,19 @@ class ChangeSet(Change):
     created_herds: list[CreatedHerd]
 
 
+class DepartedCollar(ResponseModel):
+    dev_eui: str
+    animal_id: str | None
+
+
 class RecordedChange(ChangeSet, AssessedResult):
     """A change in a ranch's history, with the warnings that were given."""
 
     herd_id: str | None = Field(
         default=None, description="In the list of one herd's changes, the id that the herd had at the time."
+    )
+    departed_collars: list[DepartedCollar] = Field(
+        default=[], description="In the list of one herd's changes, the collars that left it or its service."
     )
 
 

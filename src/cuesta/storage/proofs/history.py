@@ -77,6 +77,24 @@ async def find_herd_periods(ranch: RanchSnapshot, herd_key: str) -> list[Period]
     return [period for period in periods if period.herd_key == herd_key]
 
 
+async def fetch_herd_departures(
+    ranch: RanchSnapshot, herd_key: str, times: Collection[float]
+) -> dict[float, list[dict[str, str | None]]]:
+    """Return the `dev_eui` and `animal_id` of each collar that left the herd at one of `times`, by time."""
+    rows = await ranch.connection.fetch(
+        """
+        SELECT ended_at,
+            json_agg(json_build_object('dev_eui', dev_eui, 'animal_id', animal_id) ORDER BY dev_eui)
+        FROM periods WHERE ranch_id = $1 AND herd_key = $2 AND ended_at = ANY ($3)
+            AND end_reason IN ('regrouped', 'retired', 'replaced', 'transferred') GROUP BY ended_at
+        """,
+        ranch.ranch_id,
+        herd_key,
+        times,
+    )
+    return {row[0]: row[1] for row in rows}
+
+
 async def fetch_periods(ranch: RanchSnapshot, condition: str, *arguments: object) -> list[Period]:
     """Return the ranch's periods of each collar that has one that meets `condition`."""
     rows = await ranch.connection.fetch(

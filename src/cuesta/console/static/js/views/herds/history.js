@@ -13,7 +13,7 @@ import { patchChildren } from "../../dom.js";
 import { formatAnimalCount, formatNames, joinDetails } from "../../format.js";
 import { translate } from "../../i18n.js";
 import { classifyMoves, describeAnimals, describeFenceChange } from "../../operations/change-summary.js";
-import { describeAuthor, getChangeName, getFenceName } from "../../status.js";
+import { describeAuthor, getAnimalName, getChangeName, getFenceName } from "../../status.js";
 import { createProofCard } from "../proof-card.js";
 
 const PAGE_SIZE = 20;
@@ -72,15 +72,23 @@ function listMoveGroups(moves) {
   }));
 }
 
+function describeDeparture(kind, parameters) {
+  return kind === "replacement"
+    ? translate("New collar for {names}", parameters)
+    : translate("Left the herd: {names}", parameters);
+}
+
 function createChangeRow(store, change) {
   const selectOwn = (entries) => entries.filter((entry) => entry.herd_id === change.herd_id);
   const { added, rescheduled, dropped } = classifyMoves({
     added_moves: selectOwn(change.added_moves),
     dropped_moves: selectOwn(change.dropped_moves),
   });
+  const departedNames = change.departed_collars.map(getAnimalName);
   return createRow({
     title: getChangeName(change),
     details: [
+      departedNames.length && describeDeparture(change.kind, { names: formatNames(departedNames) }),
       ...selectOwn(change.fences).map((each) =>
         joinDetails(describeFenceChange(each), describeAnimals(store, each.dev_euis)),
       ),
