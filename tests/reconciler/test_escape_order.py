@@ -31,6 +31,7 @@ RARE_SEEDS = (
     515558,
     600504,
     802018,
+    7001481,
 )
 DECIDABLE_FAULTS = ("loss", "delay", "duplicate", "rejoin")
 

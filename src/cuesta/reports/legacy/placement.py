@@ -133,12 +133,14 @@ def _find_time_range(
     while any(each.reported_at == latest_time for each in anchors):  # It must be inside a gap.
         latest_time = math.nextafter(latest_time, math.inf)
     bounds = [latest_time - MAX_WEBHOOK_DELAY_S if is_recent else get_earliest_time(report)]
-    # Costs only choose among the orders that the log's own proofs of succession allow.
+    # Costs must not put an escaped report before one that it is proven to follow. The same bound on an inside
+    # report could let an old one from before a counter reset end the escape.
     bounds += (
         anchor.reported_at
         for anchor in anchors
         if anchor.is_escaped and anchor.reported_at < latest_time
-        if report.is_answer or (has_certain_order(anchor) and is_proven_later(anchor, report, math.inf))
+        if report.is_answer
+        or (report.is_escaped and has_certain_order(anchor) and is_proven_later(anchor, report, math.inf))
     )
     return max(bounds), latest_time
 
