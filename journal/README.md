@@ -53,6 +53,7 @@ each named after its symptom.
 - [Recovering from timestamps in the future](wrong-timestamps.md)
 - [Escapes that were hidden, merged or ended late](undecidable-order.md)
 - [Escapes in any order, and proofs that state uncertainty](escapes-and-proofs.md)
+- [Keys for animals and herds, and unknown time in proofs](animal-keys.md)
 - [Metrics of animals, and the early report of a late move](ranch-metrics.md)
 
 ## Plans, risks and maps

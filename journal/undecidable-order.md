@@ -162,5 +162,4 @@ The model-based test raised two events for one escape in about 1 of 70 sequences
 
 The undecidable case is decided only from the reports. A downlink that the collar has provably received since could sometimes show that they were live, which is an expected failure in `test_report_order.py`.
 
-Seed 58000270 stays open. The backend's clock stepped back during an escape, and reports from before the first fence were replayed. The next escaped report was
-placed before them and its predecessor, and raised a further event. Its counter orders it, but no change of the placement's costs was tried.
+Seed 58000270, in which replays during a backward clock step divided an escape, has [its own account](bugs/report-placed-before-its-predecessor.md).
