@@ -74,7 +74,7 @@ during the lead look ordinary; that remains a known issue. Writing the test also
 The model now has its own keys. It requires them to pair one to one with the API's, an incident for each instant before a
 collar's first report on its animal, and `periods_without_collar` exactly when the subject has no collar. With
 `--frequent-regroupings` it replaces the collars of escaped and untagged animals, and gives a renamed or merged herd's id to
-a new herd. It does not yet draw `is_same_animal`.
+a new herd. The searches from seed 60300000 on also correct ear tags.
 
 Each search is `python -m tests.model run --process-count 3`, on a shared machine.
 

@@ -1,4 +1,4 @@
-"""Steps that are not an operation on one ranch's plans: transfers, paddocks and hazards."""
+"""Steps that are not an operation on one ranch's plans: transfers, ear tags, paddocks and hazards."""
 
 from cuesta.checker.containment.announcements import UNFENCED_CODES
 from cuesta.checker.containment.land import compute_distance_m
@@ -55,6 +55,23 @@ async def transfer_collar(world, step):
         codes = {warning["code"] for warning in reply.json["warnings"]}
         if codes & UNFENCED_CODES or not target_model.get_due_fence(name):
             world.devices[name].is_off_plan = True
+
+
+async def correct_ear_tag(world, step):
+    ranch = world.get_active_ranch(step.dev_eui)
+    model = ranch.model.copy()
+    collar = model.collars[step.dev_eui]
+    if step.animal_id in model.animal_keys:
+        raise UnspecifiedError(f"ear tag {step.animal_id} names an animal")
+    if collar.animal_id:
+        model.corrected_ear_tags[collar.animal_id] = model.animal_keys.pop(collar.animal_id)
+    model.animal_keys[step.animal_id] = collar.animal_key
+    entry = operations.CollarEntry(step.dev_eui, model.get_herd_id(collar), step.animal_id)
+    model = apply_operation(model, operations.RegisterCollars(step.label, (entry,)))
+    body = {"animal_id": step.animal_id, "is_same_animal": True}
+    response = await world.require_success(ranch, "PATCH", f"/collars/{step.dev_eui}", body)
+    world.counts["operations"] += 1
+    world.record_change(ranch, model, response)
 
 
 async def save_paddock(world, step):

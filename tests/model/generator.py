@@ -216,6 +216,7 @@ class RegroupingStepGenerator(StepGenerator):
             self._draw_suspended_operation: 10 * is_released,
             self._draw_retagging: 3 * factor,
             self._draw_retirement: 2 * factor,
+            self._draw_ear_tag_correction: 3,
             self._draw_replacement_of_an_escaped_collar: 3,
             self._draw_replacement_without_an_ear_tag: 3,
             self._draw_reuse_of_a_herd_id: 3,
@@ -309,6 +310,12 @@ class RegroupingStepGenerator(StepGenerator):
         herd_id = generator.ranch.get_herd_id(collar) if collar else generator.draw_herd_id()
         entry = operations.CollarEntry(name, herd_id, stream.choice(ANIMAL_IDS))
         return steps.Operate(operations.RegisterCollars(generator.label, (entry,)))
+
+    def _draw_ear_tag_correction(self):
+        stream, generator = self._stream, self._create_generator()
+        unused_ids = [animal_id for animal_id in ANIMAL_IDS if animal_id not in generator.ranch.animal_keys]
+        name = stream.choice(sorted(generator.ranch.collars) or COLLAR_NAMES)
+        return steps.CorrectEarTag(generator.label, name, stream.choice(unused_ids or ANIMAL_IDS))
 
     def _draw_retirement(self):
         """Retire an active collar, or replace it with one that is not in service."""

@@ -197,7 +197,8 @@ def _list_possible_subjects(present, step):
     if step.subject == "dev_eui":
         return [partial(_list_collar_subjects, present, step.value)]
     if step.subject == "animal_id":
-        return [partial(_list_members, "animal_key", present.animal_keys.get(step.value))]
+        animal_key = (present.corrected_ear_tags | present.animal_keys).get(step.value)
+        return [partial(_list_members, "animal_key", animal_key)]
     herd_keys = sorted(key for herd_id, key in present.herd_names if herd_id == step.value)
     if step.value in present.herd_keys or not herd_keys:
         herd_keys = [present.herd_keys.get(step.value)]

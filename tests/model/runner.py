@@ -54,7 +54,7 @@ def _list_refitted_collars(before, after):
     return [
         name
         for name, collar in after.collars.items()
-        if name not in before.collars or before.collars[name].animal_id != collar.animal_id
+        if name not in before.collars or before.collars[name].animal_key != collar.animal_key
     ]
 
 
@@ -68,6 +68,7 @@ class Sequence:
             steps.OperateConcurrently: farmers.operate_concurrently,
             steps.InterruptReview: partial(farmers.interrupt_review, perform_step=self._dispatch_step),
             steps.TransferCollar: partial(features.transfer_collar, world),
+            steps.CorrectEarTag: partial(features.correct_ear_tag, world),
             steps.SavePaddock: partial(features.save_paddock, world),
             steps.SaveHazard: partial(features.save_hazard, world),
             steps.WalkAnimals: partial(containment.walk_animals, world),

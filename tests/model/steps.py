@@ -48,6 +48,14 @@ class TransferCollar(_Step):
     confirm_fence_removal: bool
 
 
+class CorrectEarTag(_Step):
+    """The animal keeps its collar, and gets an ear tag that no animal has had."""
+
+    label: str
+    dev_eui: str
+    animal_id: str
+
+
 class SaveHazard(_Step):
     name: str
     is_deletion: bool = False
@@ -204,6 +212,7 @@ Step = (
     | OperateConcurrently
     | InterruptReview
     | TransferCollar
+    | CorrectEarTag
     | SaveHazard
     | InstallFirmware
     | WalkAnimals

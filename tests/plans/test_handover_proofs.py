@@ -101,3 +101,11 @@ async def test_a_proof_has_a_withdrawn_move_that_a_clock_which_is_ahead_can_have
     for query in ({"edit_id": edit["id"]}, {"animal_id": "NZ-1", "at": farmer.get_time(3.01)}):
         statement = await fetch_statement(farmer, **query)
         assert ("NZ-1", "West", 3) in list_fences(farmer, statement, "possible_from")
+
+
+async def test_a_confirmed_open_fence_is_not_withdrawn_by_a_renaming_and_a_retirement(herd):
+    farmer = herd.farmer
+    await farmer.send("PATCH", f"/herds/{HERD_ID}", {"id": "yearlings"})
+    await farmer.send("DELETE", "/collars/NZ-0")
+    statement = await fetch_statement(farmer, animal_id="NZ-0", start=farmer.get_time(2.5))
+    assert list_fences(farmer, statement, "withdrawn_at") == {("NZ-0", paddock, None) for paddock in "ABC"}

@@ -97,7 +97,8 @@ def _describe_features(features: Sequence[FeatureRecord], evidence: Evidence) ->
 def _describe_assignment(assignment: AssignmentEvidence, now: float) -> dict[str, Any]:
     period, interval, span = assignment.period, assignment.interval, assignment.possible_span
     was_due = interval.was_due(0, now)
-    has_left = not was_due and period.has_left_service
+    # An earlier period's version that the collar still held has no due time, and was not pending.
+    has_left = not was_due and period.has_left_service and interval.due_from < math.inf
     withdrawn_at = min(interval.withdrawn_at, period.ended_at) if has_left else interval.withdrawn_at
     return {
         "dev_eui": period.dev_eui,

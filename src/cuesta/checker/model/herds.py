@@ -36,7 +36,7 @@ def register_collars(ranch: RanchModel, registration: RegisterCollars) -> None:
 
 
 def _identify_animal(ranch: RanchModel, collar: Collar, animal_id: str | None, new_key: str) -> Collar:
-    """An ear tag names one animal for ever. A first ear tag that is new to the ranch is the same animal's."""
+    """An ear tag names its last animal. A first ear tag that is new to the ranch is the same animal's."""
     animal_key = collar.animal_key or new_key
     if animal_id and animal_id != collar.animal_id:
         animal_key = ranch.animal_keys.setdefault(animal_id, new_key if collar.animal_id else animal_key)

@@ -77,7 +77,8 @@ class RanchModel:
     herd_keys: dict[str, str] = field(default_factory=dict)  # This maps each herd id to its timeline key.
     collars: dict[str, Collar] = field(default_factory=dict)  # This holds only the active collars.
     retired_dev_euis: set[str] = field(default_factory=set)
-    animal_keys: dict[str, str] = field(default_factory=dict)  # This maps every ear tag so far to its animal.
+    animal_keys: dict[str, str] = field(default_factory=dict)  # This maps each animal's last ear tag to it.
+    corrected_ear_tags: dict[str, str] = field(default_factory=dict)  # This maps earlier ones likewise.
     herd_names: set[tuple[str, str]] = field(default_factory=set)  # Each is an id so far, and its herd's key.
     # This maps a DevEUI and the key of an animal without an ear tag to the time of their last replacement.
     untagged_replacements_s: dict[tuple[str, str], float] = field(default_factory=dict)
