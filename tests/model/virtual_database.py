@@ -22,7 +22,8 @@ SCHEMA_SQL = """
     CREATE FUNCTION virtual.pg_terminate_backend(pid integer) RETURNS boolean
         RETURN pg_terminate_backend(pid, timeout => 60000);
     CREATE VIEW virtual.pg_stat_activity AS
-        SELECT pid, datname, usename, application_name, wait_event, timestamptz '-infinity' AS xact_start
+        SELECT pid, datname, usename, application_name, wait_event, timestamptz '-infinity' AS xact_start,
+            state_change
         FROM pg_stat_activity
 """
 
