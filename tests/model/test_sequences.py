@@ -186,10 +186,12 @@ async def test_random_sequences_follow_the_model(tmp_path):
 
 async def test_sequences_with_frequent_regroupings_follow_the_model(tmp_path):
     async with start_backend(tmp_path) as backend:
-        counts = await backend.run_seeds(range(2), 70, 60, RegroupingStepGenerator)
+        counts = await backend.run_seeds(range(4), 70, 60, RegroupingStepGenerator)
     assert counts["failures"] == 0
     assert min(counts["ReleaseRanch saved"], counts["TransferCollar"], counts["proofs of edits"]) > 0
-    assert min(counts["ReplaceCollar saved"], counts["unreported times in proofs"]) > 0
+    assert (
+        min(counts["ReplaceCollar saved"], counts["CorrectEarTag"], counts["unreported times in proofs"]) > 0
+    )
 
 
 async def test_operations_follow_the_model_through_the_http_server_and_the_api_workers(tmp_path):
