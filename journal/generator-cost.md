@@ -37,4 +37,6 @@ A generator registers one ranch at a time, so a local run also has at least one 
 ## Long phases
 
 The garbage collector was off for the whole run, because a collection of the fleet would be measured as latency. Ten minutes of failed requests leave
-cycles behind. The fleet is now frozen at the start of the load, and the collector runs on what is allocated afterwards.
+cycles behind. Only the young generations are now collected. Freezing the fleet is not enough, because each collar replaces some of its objects.
+
+A collar of protocol 3 takes 103 µs and 5.6 KB in the loop without sockets, against 41 µs and 1.7 KB for protocol 2.

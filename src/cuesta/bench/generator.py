@@ -39,6 +39,7 @@ FINAL_REPORT_ATTEMPTS = 30
 # This limit applies to all generators together. Opening a connection becomes slow once half of Linux's 28,000
 # ephemeral ports are in use.
 MAX_CONNECTION_COUNT = 14_000
+_FULL_COLLECTION_THRESHOLD = 2**30
 API_RETRY_POLICY = RetryPolicy(wait_for_queue=True)
 
 
@@ -60,7 +61,8 @@ class Generator:
         node_clock: SharedClock | None,
     ) -> None:
         """`node_clock` is None for a cluster on its system clock."""
-        gc.disable()  # Until the load starts, nearly all new objects stay.
+        # A full collection traverses the fleet, and would be measured as the backend's latency.
+        gc.set_threshold(*gc.get_threshold()[:2], _FULL_COLLECTION_THRESHOLD)
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         self._node_clock = node_clock
         self._traffic = traffic
@@ -157,9 +159,7 @@ class Generator:
     async def generate_load(self, load: LoadPlan, started_at: float) -> GeneratorResult:
         """Run the phases of `load`. All processes of a machine share the monotonic clock of `started_at`."""
         self._start_measurement(started_at)
-        # Collections then skip the fleet, which would take so long that it counted as the backend's latency.
-        gc.freeze()
-        gc.enable()
+        gc.freeze()  # Python's incremental collector ignores the threshold.
         if load.edit_rates:
             self._next_api_call_s = math.inf
         async with self._consoles.measure_consoles(self._result.samples["console"]):
