@@ -28,7 +28,7 @@ def create_snapshot(time_s, node_pid=1):
     """In each second, a node computes for 1 s and its API for 0.5 s, and the host withholds 0.25 s."""
     cpu_times_s = {"steal": time_s / 4, "iowait": time_s / 4, "idle": time_s}
     services = {
-        "backend-0": Usage(node_pid, 1.5 * time_s, time_s),
+        "backend-0": Usage(node_pid, 1.5 * time_s, time_s, run_queue_time_s=2 * time_s),
         "generator-0": Usage(2, time_s / 2, time_s / 2),
     }
     return MachineSnapshot(time_s, 4, cpu_times_s, 1000 * time_s, 0, 0, 0, {"vda": time_s / 10}, services)
@@ -53,7 +53,11 @@ def test_a_machines_time_is_divided_among_its_services_and_its_waits():
         0.25,
         1,
     )
-    assert (report.sent_bytes_per_second, report.disk_busy_fraction) == (1000, 0.1)
+    assert (report.sent_bytes_per_second, report.disk_busy_fraction, report.run_queue_length) == (
+        1000,
+        0.1,
+        2,
+    )
     assert (phase.cpu_us_per_uplink, list(phase.services)) == (15_000, ["backend-0"])
 
 

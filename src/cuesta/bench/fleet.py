@@ -46,9 +46,9 @@ class Herd:
     herd_id: str
     ranch: SyntheticRanch
     center: Position
-    gateways: list[Gateway]  # These gateways hear the herd, and the nearest is first.
+    gateways: list[Gateway]  # Those that hear the herd, the nearest first.
     spreading_factor: int
-    # This maps the version of each saved edit to its fence.
+    # The fence of each saved edit, by version.
     fences: dict[int, Fence] = field(default_factory=lambda: {0: NO_FENCE})
     latest_edit_id: str | None = None
 
@@ -62,14 +62,14 @@ class Device:
     downlink_counter: int = 0
     reported_at_s: float = 0.0  # These two are on the fleet's clock.
     next_report_s: float = 0.0
-    queue: tuple[QueueItem, ...] = ()  # This is the device's queue at the network server.
-    # This is the channel of the latest uplink, until a downlink is attempted.
+    queue: tuple[QueueItem, ...] = ()  # The device's queue at the network server.
+    # The channel of the latest uplink, until a downlink is attempted.
     open_window: Channel | None = None
-    uplink_scheduled_at: float = 0.0  # This time is on the generator's monotonic clock.
-    # This is the highest version in an uplink that the backend answered with 2xx.
+    uplink_scheduled_at: float = 0.0  # On the generator's monotonic clock.
+    # The highest version in an uplink that the backend answered with 2xx.
     acknowledged_version: int = 0
     next_burst: Burst | None = None
-    # These are the windows of the latest uplink, until it brings a fragment.
+    # The windows of the latest uplink, until it brings a fragment.
     group_windows: tuple[GroupWindow, ...] = ()
 
     def build_report(self, now: float, random_generator: Random) -> tuple[bytes, int, bool]:
@@ -99,13 +99,13 @@ class Device:
 class Fleet:
     def __init__(self, ranch_plans: list[RanchPlan], traffic: Traffic, random_generator: Random) -> None:
         self.time_s = 0.0
-        self.epoch = 0.0  # This is the Unix time of `time_s` 0.
+        self.epoch = 0.0  # The Unix time of `time_s` 0.
         self.ranches: list[SyntheticRanch] = []
         self.herds: list[Herd] = []
         self.devices: dict[str, Device] = {}
         self._traffic = traffic
         self._random_generator = random_generator
-        # This is a heap of times and DevEUIs, with outdated entries.
+        # A heap of times and DevEUIs, with outdated entries.
         self._reports: list[tuple[float, str]] = []
         self._shared_gateways: dict[int, Gateway] = {}  # The key is the cell index.
         for ranch_plan in ranch_plans:

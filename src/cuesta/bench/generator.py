@@ -33,10 +33,10 @@ from cuesta.simulator.world.messages import MulticastRequest, QueueRequest, Queu
 TICK_S = 0.001
 MAX_UPLINKS_PER_TICK = 50  # A generator that is behind must still read responses.
 EXPIRY_INTERVAL_S = 0.25
-WARM_UP_CONCURRENCY = 1000  # This limit applies to all generators together.
+WARM_UP_CONCURRENCY = 1000  # For all generators together.
 FIRST_REPORT_ATTEMPTS = 3  # The warm-up saturates the nodes, so some of its reports are shed.
 FINAL_REPORT_ATTEMPTS = 30
-# This limit applies to all generators together. Opening a connection becomes slow once half of Linux's 28,000
+# For all generators together. Opening a connection becomes slow once half of Linux's 28,000
 # ephemeral ports are in use.
 MAX_CONNECTION_COUNT = 14_000
 _FULL_COLLECTION_THRESHOLD = 2**30
@@ -73,7 +73,7 @@ class Generator:
         self._consoles = Consoles(self._random_generator)
         self._share = len(self._fleet.devices) / total_collar_count
         self._cleanup = contextlib.AsyncExitStack()
-        self._next_api_call_s = 0.0  # This time is on the fleet's clock.
+        self._next_api_call_s = 0.0  # On the fleet's clock.
         self._queue_delay_s = 0.0
 
     async def get_pid(self) -> int:

@@ -15,12 +15,12 @@ from cuesta.simulator.world.messages import GatewayStatus, MulticastRequest
 
 class GroupRadio:
     def __init__(self, fleet: Fleet) -> None:
-        self.reached_devices: set[Device] = set()  # These devices have received a group frame.
+        self.reached_devices: set[Device] = set()  # Those that have received a group frame.
         self._fleet = fleet
         self._gateways = {gateway.eui: gateway for ranch in fleet.ranches for gateway in ranch.gateways}
         # By group address. A device stays listed under a group that it has left.
         self._members: defaultdict[int, dict[Device, Protocol3Collar]] = defaultdict(dict)
-        # This is a heap, and each entry ends with a gateway id.
+        # A heap, and each entry ends with a gateway id.
         self._frames: list[tuple[float, int, MulticastRequest, str]] = []
         self._sequence = itertools.count()
 

@@ -21,7 +21,7 @@ CONNECT_TIMEOUT_S = 1.0
 FAILED_URL_RETRY_S = 3.0
 NO_RESPONSE = 0
 
-# This holds the encoded request, its scheduled time, and a function that receives the status and that time.
+# The encoded request, its scheduled time, and a function that receives the status and that time.
 _Request = tuple[bytes, float, Callable[[int, float], None]]
 
 
@@ -147,7 +147,7 @@ class HttpPool:
         retry_before = time.monotonic() - FAILED_URL_RETRY_S
         loop = asyncio.get_running_loop()
         self._servers.rotate()
-        for server in sorted(self._servers, key=lambda each: each.failed_at > retry_before):
+        for server in sorted(self._servers, key=lambda server: server.failed_at > retry_before):
             is_tls = server.url.scheme == "https"
             address = server.url.hostname or "", server.url.port or (443 if is_tls else 80)
             try:

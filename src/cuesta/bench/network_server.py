@@ -18,11 +18,11 @@ from cuesta.simulator.world.messages import QueueRequest, QueueResponse
 from cuesta.simulator.world.network_server.chirpstack import PREFERRED_GATEWAY_MARGIN_DB
 from cuesta.simulator.world.network_server.frames import DataFrame
 
-MEAN_SNR_DB = (10, 4, -2)  # These values apply at the collar's nearest gateway and the next two.
+MEAN_SNR_DB = (10, 4, -2)  # At the collar's nearest gateway and the next two.
 FADING_RANGE_DB = 6
 NOISE_FLOOR_DBM = -110
 
-Webhooks = tuple[bytes, list[bytes]]  # This is a request target, and the body of each copy.
+Webhooks = tuple[bytes, list[bytes]]  # A request target, and the body of each copy.
 
 
 class NetworkServer:
@@ -47,10 +47,10 @@ class NetworkServer:
         if not self._is_tts:
             min_snr_db = REQUIRED_SNR_DB[herd.spreading_factor] + PREFERRED_GATEWAY_MARGIN_DB
             self._chosen_gateways[device] = random_generator.choice(
-                [each for each, snr_db in pairs if snr_db >= min_snr_db]
+                [gateway for gateway, snr_db in pairs if snr_db >= min_snr_db]
             )
         receptions = [(gateway.eui, NOISE_FLOOR_DBM + round(snr_db), snr_db) for gateway, snr_db in pairs]
-        groups = [receptions] if self._traffic.is_deduplicated else [[each] for each in receptions]
+        groups = [receptions] if self._traffic.is_deduplicated else [[reception] for reception in receptions]
         frame = DataFrame(0, device.frame_counter, ApplicationPayload(device.collar.report_port, payload))
         bodies = self._encode_uplinks(
             herd.ranch.ranch_id,
@@ -80,7 +80,9 @@ class NetworkServer:
             return None
         device.open_window = None
         candidates = device.herd.gateways if self._is_tts else [self._chosen_gateways[device]]
-        gateway = next((each for each in candidates if each.budget.get_remaining_frame_count(now)), None)
+        gateway = next(
+            (candidate for candidate in candidates if candidate.budget.get_remaining_frame_count(now)), None
+        )
         if gateway is None:
             return None
         item = device.queue[0]

@@ -13,7 +13,7 @@ class NodeTimers:
 
     def __init__(self) -> None:
         self._tasks: set[asyncio.Task[None]] = set()
-        # This list is a heap.
+        # A heap.
         self._sleepers: list[tuple[float, int, asyncio.Event, asyncio.Task[None]]] = []
         self._sequence = itertools.count()
 

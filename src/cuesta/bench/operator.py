@@ -10,7 +10,7 @@ from cuesta.bench.plan import HERD_SIZE, RELEASE_INTERVAL_S, Target
 from cuesta.bench.samples import Samples
 from cuesta.client.transport import ClientError, Request, RetryPolicy, Transport
 
-_SETTLING_TIME_S = 3.0  # This exceeds the interval at which the backend reconsiders its placement.
+_SETTLING_TIME_S = 3.0  # Above the interval at which the backend reconsiders its placement.
 _MAX_SETTLING_TIME_S = 90.0
 _FENCE = {"type": "Polygon", "coordinates": [[[0, 0], [0.01, 0], [0.01, 0.01], [0, 0.01], [0, 0]]]}
 

@@ -12,14 +12,14 @@ from random import Random
 from cuesta.integrations.dialect import Dialect
 from cuesta.simulator.world.layout import apportion_count
 
-# These are the proportions of 60,000 collars, 140 ranches and 420 gateways, rounded as in the design target.
+# The proportions of 60,000 collars, 140 ranches and 420 gateways, rounded as in the design target.
 COLLARS_PER_RANCH = 1_000_000 / 2400
 COLLARS_PER_GATEWAY = 1_000_000 / 7000
 RANCH_SIZE_SIGMA = 0.7
 HERD_SIZE = 110
-RANCHES_PER_CELL = 3  # This many neighbouring ranches share a gateway.
+RANCHES_PER_CELL = 3  # The neighbouring ranches that share a gateway.
 
-RECEPTION_COUNT = 3  # This many gateways hear each uplink.
+RECEPTION_COUNT = 3  # The gateways that hear each uplink.
 TRANSFER_INTERVAL_S = 30
 IDLE_INTERVAL_S = 300
 EDITS_PER_HERD_SECOND = 0.5 / 1800  # Farmers move half of the herds in half an hour.
@@ -31,7 +31,7 @@ MAX_GROUP_WARM_UP_S = 7200
 
 
 class Mix(StrEnum):
-    # This is the peak of the simulated `dawn` (journal/benchmark-load.md). Collars follow the backend's poll
+    # The peak of the simulated `dawn` (journal/benchmark-load.md). Collars follow the backend's poll
     # hints.
     DAWN = "dawn"
     # Half of the fleet is in a transfer and reports every 30 s, so nine uplinks in ten can take a fragment.
@@ -46,7 +46,7 @@ class Traffic:
     max_downlinks_per_minute: int = 6  # The limit applies to each gateway, and 0 means no limit.
     protocol_1_fraction: float = 0.0
     has_ranch_in_url: bool = True
-    group_fraction: float = 0.0  # This share of the other collars has protocol 3, and so groups.
+    group_fraction: float = 0.0  # The share of the other collars that has protocol 3, and so groups.
     max_group_warm_up_s: int = MAX_GROUP_WARM_UP_S  # On the fleet's clock.
     public_key: bytes | None = (
         None  # Without it, the backend must first send it to each collar of protocol 3.
@@ -89,7 +89,7 @@ class Target:
 
 @dataclass(frozen=True)
 class LoadPlan:
-    rates: list[float]  # These are the uplink webhooks per second, in consecutive phases. 0 is a pause.
+    rates: list[float]  # The uplink webhooks per second, in consecutive phases. 0 is a pause.
     phase_duration_s: int
     # The edits per real second in each phase. Without them, farmers edit on the fleet's clock.
     edit_rates: list[float] | None = None

@@ -30,7 +30,7 @@ class Summary:
 @dataclass
 class Samples:
     started_at: float = 0.0
-    # This maps each second of scheduled time to its counts by bucket.
+    # The counts by second of scheduled time, and then by bucket.
     histograms: dict[int, dict[int, int]] = field(default_factory=dict)
 
     def record_success(self, scheduled_at: float, now: float) -> None:

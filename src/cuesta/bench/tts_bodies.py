@@ -18,7 +18,7 @@ _AIRTIME_S = 0.082176
 _GATEWAY_EUI = "0200000000000003"
 _LOCATION = Raw(b'{"latitude":40.20173,"longitude":-4.50312,"altitude":612,"source":"SOURCE_REGISTRY"}')
 
-# This lists the gateway ids, RSSI and SNR of each webhook.
+# The gateway ids, RSSI and SNR of each webhook.
 ReceptionGroups = list[list[tuple[str, int, float]]]
 
 

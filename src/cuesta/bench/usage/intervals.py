@@ -22,6 +22,7 @@ class ServiceReport:
     cpu_cores: float
     main_process_cpu_cores: float
     private_mib: float
+    run_queue_length: float  # The mean number of its processes that waited for a core.
 
 
 @dataclass
@@ -34,6 +35,7 @@ class MachineReport:
     stolen_cores: float  # The host of a virtual machine has withheld them.
     disk_wait_cores: float
     idle_cores: float
+    run_queue_length: float  # Of all services and generators.
     sent_bytes_per_second: float
     received_bytes_per_second: float
     disk_read_bytes_per_second: float
@@ -57,6 +59,7 @@ def compare_services(before: MachineSnapshot, after: MachineSnapshot) -> dict[st
             max(0.0, usage.cpu_time_s - earlier.cpu_time_s) / duration_s,
             (usage.main_cpu_time_s - earlier.main_cpu_time_s) / duration_s,
             usage.private_bytes / 2**20,
+            max(0.0, usage.run_queue_time_s - earlier.run_queue_time_s) / duration_s,
         )
     return reports
 
@@ -73,7 +76,8 @@ def sum_role_cores(services: dict[str, ServiceReport]) -> dict[str, float]:
 
 def compare_machine(before: MachineSnapshot, after: MachineSnapshot) -> MachineReport:
     duration_s = after.taken_at - before.taken_at
-    role_cores = sum_role_cores(compare_services(before, after))
+    services = compare_services(before, after)
+    role_cores = sum_role_cores(services)
     stolen, disk_wait, idle = (
         (after.cpu_times_s[state] - before.cpu_times_s[state]) / duration_s
         for state in ("steal", "iowait", "idle")
@@ -89,6 +93,7 @@ def compare_machine(before: MachineSnapshot, after: MachineSnapshot) -> MachineR
         stolen_cores=stolen,
         disk_wait_cores=disk_wait,
         idle_cores=idle,
+        run_queue_length=sum(service.run_queue_length for service in services.values()),
         sent_bytes_per_second=(after.sent_bytes - before.sent_bytes) / duration_s,
         received_bytes_per_second=(after.received_bytes - before.received_bytes) / duration_s,
         disk_read_bytes_per_second=(after.disk_read_bytes - before.disk_read_bytes) / duration_s,

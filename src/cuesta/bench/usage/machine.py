@@ -23,6 +23,7 @@ class Usage(Struct):
     main_cpu_time_s: float = 0.0  # In a node, the main process excludes the API.
     private_bytes: int = 0  # Resident memory that is not shared, so without PostgreSQL's buffer cache.
     main_private_bytes: int = 0
+    run_queue_time_s: float = 0.0  # The time for which its running processes were ready, but had no core.
 
 
 class MachineSnapshot(Struct):
@@ -116,11 +117,20 @@ def _measure_service(pids: list[int]) -> Usage:
             times, memory, age = process.cpu_times(), process.memory_info(), (process.create_time(), pid)
             usage.cpu_time_s += times.user + times.system + times.children_user + times.children_system
             usage.private_bytes += memory.rss - memory.shared
+            usage.run_queue_time_s += _read_run_queue_time_s(pid)
             if oldest is None or age < oldest:
                 oldest, usage.main_pid = age, pid
                 usage.main_cpu_time_s = times.user + times.system
                 usage.main_private_bytes = memory.rss - memory.shared
     return usage
+
+
+def _read_run_queue_time_s(pid: int) -> float:
+    """psutil lacks this counter, which is that of the main thread."""
+    try:
+        return int(Path(f"/proc/{pid}/schedstat").read_text().split()[1]) / 1e9
+    except OSError:  # The process has exited, or the kernel keeps no such statistics.
+        return 0.0
 
 
 def _select_interfaces(host: str) -> list[str]:

@@ -6,7 +6,18 @@ from cuesta.bench.usage.intervals import NODE_ROLE, MachineReport, get_role
 from cuesta.cli.common.output import print_table, stdout
 
 LISTED_WAIT_COUNT = 8
-_MACHINE_COLUMNS = "other", "stolen", "disk wait", "idle", "MB/s out", "in", "Disk MB/s out", "in", "busy"
+_MACHINE_COLUMNS = (
+    "other",
+    "stolen",
+    "disk wait",
+    "idle",
+    "Queued",
+    "MB/s out",
+    "in",
+    "Disk MB/s out",
+    "in",
+    "busy",
+)
 
 
 def print_report(report: BenchReport) -> None:
@@ -68,6 +79,7 @@ def _format_machine(machine: MachineReport | None, roles: list[str]) -> list[obj
         return ["no answer", *[None] * (len(roles) + len(_MACHINE_COLUMNS))]
     cores = [machine.role_cores.get(role) for role in roles]
     cores += [machine.other_cores, machine.stolen_cores, machine.disk_wait_cores, machine.idle_cores]
+    cores.append(machine.run_queue_length)
     byte_rates = (
         machine.sent_bytes_per_second,
         machine.received_bytes_per_second,

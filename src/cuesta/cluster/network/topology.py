@@ -96,7 +96,7 @@ class Network:
 
     async def cut_link(self, service: Service, others: Sequence[Service]) -> None:
         """Block the traffic between `service` and `others`, or else the external servers, until healed."""
-        side = {each.name: each.reaper_pid for each in others} or {"external": None}
+        side = {other.name: other.reaper_pid for other in others} or {"external": None}
         self._state.cut_links.append(({service.name: service.reaper_pid}, side))
         await self.apply_changes()
 
