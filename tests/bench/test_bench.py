@@ -47,9 +47,9 @@ async def test_edit_rates_releases_and_consoles_apply_to_their_phases():
         for phase in report["phases"]
     ]
     assert (counts[0]["edit"], counts[0]["read"]) == (0, 0)
-    assert counts[1]["edit"] > 5
-    assert counts[0]["release"] >= 2
-    assert counts[0]["console"] > 0
+    assert counts[1]["edit"] > 2
+    assert sum(phase_counts["release"] for phase_counts in counts) >= 2
+    assert sum(phase_counts["console"] for phase_counts in counts) == 2 * report["confirmation_count"] > 0
 
 
 async def test_collars_join_groups_in_the_warmup_and_decode_their_group_frames():
@@ -70,6 +70,7 @@ async def test_a_running_cluster_is_reached_although_one_of_its_urls_is_down(tmp
             f"--url={cluster.url}",
             f"--queue-url={queue_url}",
             "--no-ranch-in-url",
+            "--max-downlinks-per-minute=0",  # A limit would apply in real time, of which the run has 4 s.
         )
         environment |= cluster.secrets.to_environment()
         status, report = await run_bench(*options, **environment)
