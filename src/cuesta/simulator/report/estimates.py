@@ -20,7 +20,7 @@ def summarize_estimates(cells: Sequence[CellResult]) -> EstimateAccuracy:
         prediction = result.prediction or _NO_PREDICTION
         if edit.measured and result.reachable_assignments and result.saved_at_s < inf:
             # The estimate of a scheduled move concerns its storage.
-            times_s = (each.delivered_at_s for each in result.reachable_assignments)
+            times_s = (assignment.delivered_at_s for assignment in result.reachable_assignments)
             p90_s, last_s = compute_quantiles(times_s, [90, 100])
             last_errors.append(_compute_error(result, prediction.last_s, last_s))
             if last_s <= superseded_at_s:

@@ -71,8 +71,8 @@ class Probes:
         """Create ranches until every node owns one. They can move, so call it before each fault."""
         owners = {
             owner
-            for each in self._ranches
-            if (owner := (await client.select_ranch(each.ranch_id).get_ranch()).owner)
+            for ranch in self._ranches
+            if (owner := (await client.select_ranch(ranch.ranch_id).get_ranch()).owner)
         }
         for number in self._candidate_numbers:
             if len(owners) == self._scenario.backend.node_count:

@@ -181,7 +181,7 @@ class _ChirpStackServer(_QueueServer):
 
     async def _get_gateway(self, message: Any, context: Any) -> Any:
         await self._check_key(context)
-        timestamp = max((each.timestamp for each in self._list_statistics(message.gateway_id)), default=0)
+        timestamp = max((report.timestamp for report in self._list_statistics(message.gateway_id)), default=0)
         return api.GetGatewayResponse(last_seen_at={"seconds": int(timestamp)})
 
     async def _get_metrics(self, message: Any, context: Any) -> Any:

@@ -55,7 +55,9 @@ async def are_collars_synced(client: CuestaClient, ranch: RanchLayout) -> bool:
         collars = [collar async for collar in client.select_ranch(ranch.ranch_id).list_collars()]
     except ClientError:
         return False
-    return all(each.confirmed_version == each.desired_version for each in collars if each.dev_eui in dev_euis)
+    return all(
+        collar.confirmed_version == collar.desired_version for collar in collars if collar.dev_eui in dev_euis
+    )
 
 
 async def read_back_ranch(client: CuestaClient, recorder: Recorder, ranch: RanchLayout) -> None:

@@ -17,9 +17,9 @@ DelayCause = Literal[
     "backend_fault",
 ]
 
-# This covers the longest uplink, its last window and the frame in it. The next report is at least 27 s away.
+# The longest uplink, its last window and the frame in it. A group's next round is at least 27 s away.
 _MAX_OUTCOME_DELAY_S = 25.0
-_MIN_DELAY_S = 5.0  # Less than this, such as the response time of a normal save, is no cause.
+_MIN_DELAY_S = 5.0  # A shorter delay, such as the response time of a normal save, is no cause.
 
 
 class UplinkOutcome(IntFlag):
@@ -55,7 +55,7 @@ class DelayLog:
         return next((time_s for time_s in self._start_times_s if time_s >= from_s), inf)
 
     def sum_delays(self, from_s: float, complete_s: float, until_s: float) -> defaultdict[DelayCause, float]:
-        """Charge the time after each fruitless uplink to its cause. The fence is whole from `complete_s`."""
+        """Charge the time after each uplink without a fragment to its cause, up to `until_s`."""
         delays_s: defaultdict[DelayCause, float] = defaultdict(float)
         end_times_s = [*self._start_times_s[1:], until_s]
         for start_s, end_s, outcome in zip(self._start_times_s, end_times_s, self._outcomes, strict=False):

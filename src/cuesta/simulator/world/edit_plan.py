@@ -38,7 +38,7 @@ class PlannedEdit(Struct, frozen=True):
     measured: bool
     loop: tuple[Paddock, ...] = ()  # This is set on the first edit of the herd that has shape "rotate".
     is_release: bool = False
-    stolen_dev_euis: tuple[str, ...] = ()  # This is set on the first edit of the herd.
+    stolen_dev_euis: tuple[str, ...] = ()  # Only the first edit of a herd has them.
 
     @property
     def fence(self) -> Fence:

@@ -43,7 +43,7 @@ def create_firmware(scenario: Scenario, layout: CollarLayout, fleet_key: bytes) 
         else Collar(dev_eui, key, capabilities if protocol == 2 else None)
     )
     stream = create_stream(scenario.seed, "firmware", dev_eui)
-    stream.random()  # This draw has decided on protocol 1.
+    stream.random()  # `draw_protocol` has used this value.
     if stream.random() < settings.invalid_clock_fraction and protocol > 1:
         collar.clock_offset_s = None
     elif stream.random() < settings.wrong_clock_fraction:

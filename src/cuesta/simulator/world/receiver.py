@@ -20,7 +20,7 @@ class ListeningWindow:
     start_s: float  # The collar expects a preamble to start at this time.
     channel: Channel
     tolerance_s: float = CLASS_A_TOLERANCE_S
-    group_window: GroupWindow | None = None  # This is None for RX1 and RX2.
+    group_window: GroupWindow | None = None  # RX1 and RX2 have none.
     frame_end_s: float = -inf  # A frame keeps the receiver on until its end, even if it is then lost.
     is_cancelled: bool = False
     has_decoded_frame: bool = False

@@ -88,10 +88,8 @@ class RadioUse(Struct):
     transmit_s: float = 0.0
     receive_s: float = 0.0
     group_frame_count: int = 0  # This counts one for each gateway that transmits a frame.
-    group_fragment_count: int = 0  # This counts one for each member that takes a frame of the backend.
-    forged_fragment_count: int = (
-        0  # This counts one for each member whose LoRaWAN checks such a frame passes.
-    )
+    group_fragment_count: int = 0  # One for each member that takes a frame of the backend.
+    forged_fragment_count: int = 0  # One for each member whose LoRaWAN checks a forged frame passes.
     unicast_fragment_count: int = 0  # This counts the received fragments, including group set-ups.
 
 

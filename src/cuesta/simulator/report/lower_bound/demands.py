@@ -70,12 +70,15 @@ def _list_edit_demands(
     edit = result.edit
     herd_fragment_count = _find_min_fragment_count(result)
     groups: dict[tuple[int, int, float, bool], list[AssignmentResult]] = defaultdict(list)
-    for each in result.reachable_assignments:
-        interval_s = _compute_poll_interval_s(scenario, each.is_protocol_1)
-        spreading_factor = cell.links[each.dev_eui].spreading_factor
+    for assignment in result.reachable_assignments:
+        interval_s = _compute_poll_interval_s(scenario, assignment.is_protocol_1)
+        spreading_factor = cell.links[assignment.dev_eui].spreading_factor
         groups[
-            each.fragment_count or herd_fragment_count, spreading_factor, interval_s, each.has_groups
-        ].append(each)
+            assignment.fragment_count or herd_fragment_count,
+            spreading_factor,
+            interval_s,
+            assignment.has_groups,
+        ].append(assignment)
     later_count = min(
         (
             _find_min_fragment_count(later)
@@ -99,7 +102,7 @@ def _list_edit_demands(
             *_compute_link_probabilities(
                 scenario.radio,
                 spreading_factor,
-                np.array([cell.links[each.dev_eui].losses_db for each in group]),
+                np.array([cell.links[assignment.dev_eui].losses_db for assignment in group]),
             ),
         )
         for (fragment_count, spreading_factor, interval_s, has_groups), group in groups.items()
@@ -115,7 +118,7 @@ def _compute_poll_interval_s(scenario: Scenario, is_protocol_1: bool) -> float:
 
 
 def _find_min_fragment_count(result: EditResult) -> int:
-    return min(filter(None, (each.fragment_count for each in result.assignments)), default=1)
+    return min(filter(None, (assignment.fragment_count for assignment in result.assignments)), default=1)
 
 
 def _compute_link_probabilities(

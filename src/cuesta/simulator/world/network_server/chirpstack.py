@@ -47,7 +47,7 @@ class ChirpStackServer(NetworkServer):
         reports: list[GatewayStatistics] = []
         for gateway, uplink_counts in self._uplink_counts.items():
             if gateway.layout.eui.lower() == gateway_eui:
-                reports += (GatewayStatistics(*each) for each in uplink_counts.items())
+                reports += (GatewayStatistics(*item) for item in uplink_counts.items())
                 for frame in gateway.result.frames:
                     channel = Channel(
                         frame.frequency_hz, DataRate(frame.spreading_factor, frame.bandwidth_hz)
@@ -56,20 +56,22 @@ class ChirpStackServer(NetworkServer):
                         GatewayStatistics(self._get_report_timestamp(frame.start_s), 0, (channel,))
                     )
         timestamp = self._get_server_time(self._events.time_s)
-        return [each for each in reports if each.timestamp <= timestamp]
+        return [report for report in reports if report.timestamp <= timestamp]
 
     def _get_report_timestamp(self, time_s: float) -> float:
         return (self._get_server_time(time_s) // _STATISTICS_INTERVAL_S + 1) * _STATISTICS_INTERVAL_S
 
     def _receive_uplink(self, transmission: Transmission, receptions: list[GatewayReception]) -> None:
-        for each in receptions:
-            self._uplink_counts[each.gateway][self._get_report_timestamp(self._events.time_s)] += 1
+        for reception in receptions:
+            self._uplink_counts[reception.gateway][self._get_report_timestamp(self._events.time_s)] += 1
         second_receptions = [
             GatewayReception(
-                each.gateway, each.rssi_dbm - _SECOND_ANTENNA_LOSS_DB, each.snr_db - _SECOND_ANTENNA_LOSS_DB
+                reception.gateway,
+                reception.rssi_dbm - _SECOND_ANTENNA_LOSS_DB,
+                reception.snr_db - _SECOND_ANTENNA_LOSS_DB,
             )
-            for each in receptions
-            if each.gateway.role == "two_antennas"
+            for reception in receptions
+            if reception.gateway.role == "two_antennas"
         ]
         super()._receive_uplink(transmission, receptions + second_receptions)
 
@@ -178,13 +180,17 @@ class ChirpStackServer(NetworkServer):
 
         The draw is weighted by the number of receptions. Another tenant's private gateway is skipped.
         """
-        gateways = [each.gateway for each in uplink.receptions if each.gateway.role != "private"]
+        gateways = [
+            reception.gateway for reception in uplink.receptions if reception.gateway.role != "private"
+        ]
         snrs_db = {
-            gateway: fmean(each.snr_db for each in uplink.receptions if each.gateway is gateway)
+            gateway: fmean(
+                reception.snr_db for reception in uplink.receptions if reception.gateway is gateway
+            )
             for gateway in gateways
         }
         spreading_factor = uplink.transmission.signal.data_rate.spreading_factor
         min_snr_db = REQUIRED_SNR_DB[spreading_factor] + PREFERRED_GATEWAY_MARGIN_DB
-        if preferred := [each for each in gateways if snrs_db[each] >= min_snr_db]:
+        if preferred := [gateway for gateway in gateways if snrs_db[gateway] >= min_snr_db]:
             return self._stream.choice(preferred)
         return max(gateways, key=snrs_db.__getitem__, default=None)

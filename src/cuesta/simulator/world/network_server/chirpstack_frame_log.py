@@ -45,7 +45,7 @@ def encode_gateway_metrics(
             counts["tx_packets_per_freq", str(channel.frequency_hz), hour] += 1
     # The server adds 1 for each data rate of a statistics message, whatever its count.
     for timestamp, data_rate in {
-        (each.timestamp, channel.data_rate) for each in reports for channel in each.downlink_channels
+        (report.timestamp, channel.data_rate) for report in reports for channel in report.downlink_channels
     }:
         counts["tx_packets_per_dr", str(encode_downlink_data_rate(data_rate)), timestamp // 3600] += 1
     hours = range(start_timestamp // 3600, end_timestamp // 3600 + 1)
