@@ -26,6 +26,7 @@ async def test_promises_hold_with_groups_under_faults(tmp_path):
 
 async def test_herds_with_stolen_collars_confirm_only_their_own_fences(tmp_path):
     overrides = [*OVERRIDES, "backend={node_count=1}", "faults=[]", "collar.stolen_count=4"]
+    overrides.append("fleet.unregistered_devices_per_ranch=2")  # The history has no radio log of these.
     report = await run_scenario("short_chaos", tmp_path, overrides)
     assert_success(report)
     assert report.forged_fragment_count > 0

@@ -147,7 +147,9 @@ class CellRunner(ConnectedCell):
 
     def record_radio_logs(self) -> None:
         for logger in self.cell.list_radio_loggers():
-            self._recorder.write_event(logger.build_event(time.monotonic(), self.ranch_ids[logger.dev_eui]))
+            if logger.dev_eui in self._recorder.registered_dev_euis:
+                ranch_id = self.ranch_ids[logger.dev_eui]
+                self._recorder.write_event(logger.build_event(time.monotonic(), ranch_id))
 
     def _check_completion(self) -> bool:
         """Stop the collars once the cell has converged, and return whether no webhook remains."""
