@@ -9,7 +9,21 @@ from msgspec import structs
 from cuesta.lorawan.events import Reception
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
+from cuesta.protocol.fragment import PORT
+from cuesta.protocol.report import (
+    NO_RECEIPT,
+    ActiveSection,
+    Containment,
+    Receipt,
+    Report,
+    TransferSection,
+    TransferState,
+    encode_report,
+)
 from cuesta.protocol.v3.collar import Protocol3Collar
+from cuesta.protocol.v3.report import Format, Protocol3Report
+from cuesta.protocol.v3.report_codec import decode_report, seal_report
+from cuesta.reconciler.collars.challenges import build_storage_challenge
 from cuesta.storage.backups.backup import restore_backup, write_backup
 from tests.support.fences import CENTER, create_paddock
 from tests.support.protocol_3_driver import COLLAR_KEY, OUTSIDE, Protocol3Driver, create_firmware
@@ -131,6 +145,22 @@ async def test_invented_uplinks_change_no_status(collar, tmp_path, event):
     await collar.confirm_fence()
 
 
+async def test_an_invented_answer_to_the_storage_challenge_proves_no_loss(collar):
+    version = await collar.confirm_fence()
+    challenge = build_storage_challenge(await collar.ranch.load_record(COW_1))
+    progress, old_receipt = TransferSection(TransferState.DELTA_FAILED, challenge), Receipt(version - 1)
+    uplink, status = collar.build_uplink(after_s=0), await collar.get_status()
+    untagged_reports = (
+        Protocol3Report(format=Format.PROGRESS, progress=progress),
+        Protocol3Report(format=Format.ACTIVE_RECEIPT, active_receipt=old_receipt),
+    )
+    for report in untagged_reports:
+        await collar.replay_uplinks([uplink], payload=seal_report(report, bytes(16), COW_1))
+    legacy_report = Report(ActiveSection(NO_RECEIPT, Containment.NO_FENCE), progress)
+    await collar.replay_uplinks([uplink], payload=encode_report(legacy_report), port=PORT)
+    assert await collar.get_status() == status
+
+
 async def test_a_collar_with_another_key_is_flagged_without_a_contact(ranch):
     collar = Protocol3Driver(ranch)
     await collar.start_node()
@@ -143,6 +173,14 @@ async def test_a_collar_with_another_key_is_flagged_without_a_contact(ranch):
     collar.firmware = create_firmware()
     await collar.send_reports()
     assert (await collar.get_status()).flags == []
+
+
+async def test_a_position_that_cannot_be_completed_is_no_key_mismatch(ranch):
+    collar = Protocol3Driver(ranch, max_report_bytes=11)
+    await collar.start_node()
+    uplinks = collar.lose_reports(count=4)
+    await collar.replay_uplinks([uplink for uplink in uplinks if decode_report(uplink.payload).position])
+    assert ((await collar.get_status()).flags, collar.frame_counter) == (["never_heard"], 5)
 
 
 async def test_replays_change_nothing(collar):

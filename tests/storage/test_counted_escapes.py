@@ -79,6 +79,7 @@ async def test_a_new_fence_ends_no_escape(collar):
 
 async def test_an_implausible_fix_raises_no_escape(collar):
     await collar.send_reports((0, 0))
+    await collar.send_reports(None)
     await collar.send_reports()
     assert await collar.get_escape_state() == ("contained", 0)
 
@@ -158,6 +159,33 @@ async def test_the_changes_of_a_carried_collar_are_no_escapes_of_its_next_animal
     await collar.start_node()
     await collar.send_reports()
     assert await list_event_details(collar) == []
+
+
+async def test_a_collar_that_was_carried_out_of_its_fence_raises_no_escape_on_its_way_to_the_next(collar):
+    await collar.ranch.run(retire_collar, COW_1)
+    collar.lose_reports(OUTSIDE)
+    await collar.ranch.register(cows=[COW_1])
+    await collar.start_node()
+    await collar.ranch.save([COW_1], create_paddock(5))
+    await collar.send_reports(None, count=5)
+    await collar.send_reports(OUTSIDE)
+    assert await collar.get_escape_state() == ("not_entered", 0)
+
+
+async def test_an_odd_count_from_before_the_first_report_is_no_escape(ranch):
+    collar = Protocol3Driver(ranch)
+    collar.firmware.secure_state = structs.replace(collar.firmware.secure_state, escape_count=1)
+    await collar.start_node()
+    uplinks = await collar.send_reports(count=2)
+    await collar.confirm_fence()
+    await collar.replay_uplinks(uplinks)
+    assert await collar.get_escape_state() == ("contained", 0)
+
+
+async def test_a_count_that_rises_without_a_valid_fix_shows_the_escape(collar):
+    collar.lose_reports(OUTSIDE)
+    await collar.send_reports(None)
+    assert await collar.get_escape_state() == ("escaped", 1)
 
 
 async def test_reports_from_before_and_after_an_upgrade_are_committed_together(ranch):

@@ -15,6 +15,7 @@ from cuesta.protocol.fragment import PORT
 from cuesta.protocol.records import MAX_FRAME_GAP, Condition, KeyChange
 from cuesta.protocol.report import Report
 from cuesta.protocol.v3.report import DETAILS, REPORT_PORT, Format, Protocol3Report, Status
+from cuesta.protocol.v3.report_codec import decode_report
 from cuesta.reports.authenticated.authentication import compute_key_id, find_key
 from cuesta.reports.authenticated.enforcement import (
     advance_enforcement,
@@ -72,7 +73,8 @@ class AuthenticatedTracker(Struct, gc=False):
             self.rejection = Condition.MALFORMED_REPORT
             return self._read_unverified_uplink(collar, uplink, None, now)
         if result is None:
-            self.rejection = self.rejection or Condition.KEY_MISMATCH
+            if decode_report(uplink.payload).format is not Format.POSITION:  # That also needs a nearby point.
+                self.rejection = self.rejection or Condition.KEY_MISMATCH
             self.needs_whole_state |= is_overdue(collar, now)  # That has the whole counter.
             return self._read_unverified_uplink(collar, uplink, None, now)
         key, source = result
