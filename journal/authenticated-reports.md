@@ -68,3 +68,10 @@ A restore could also advance the signing key, as it does the versions. That cost
 
 - Seeds 1666, 2875 and 4839: after a restore that kept the counters, a duplicate of the lost return ended no escape, so the alarm lasted until the next report. Any report now enters the log during an escape.
 - Seed 102767 was the check's error. A replay from eight reboots earlier is outside the 16-bit window of the counter, so its tag cannot be verified. Its escape had had its event.
+
+## What the search could not find
+
+- The model-based test (seed 81000006) flagged `key_mismatch` for an 11-byte position of a collar without a fence. Its tag covers bits that only a nearby point supplies, so its failure says nothing of the key.
+- Any odd count was taken for an escape. A collar that left a fence in the factory, was carried to its next animal, or had one implausible fix then raised a false alarm with its next report
+  without a fix. Only containment 3, or an observed rise of the count, now starts an escape. Logging the latter only once hid escapes after a restore in 38 of 1,000 runs, so the order keeps its bound.
+- The nonce of the storage challenge is computable, so an invented answer with an invented old version proved a loss of flash. Only the latest authentic report now supplies the version.

@@ -7,6 +7,7 @@ from msgspec import structs
 
 from cuesta.domain.collar_keys import Keyring
 from cuesta.protocol.fragment import plan_transfer
+from cuesta.protocol.report import Containment
 from cuesta.protocol.v3.collar import Protocol3Collar
 from cuesta.protocol.v3.report import SEQUENCE_COUNT
 from cuesta.protocol.v3.report_codec import decode_report
@@ -70,6 +71,7 @@ class CountedEscapeWorld(EscapeWorld):
         self.errors = set()
         self._true_counts = {}  # The escape count without its wrap, by report counter
         self._counters = {}  # The report counter of each genuine payload that has an escape count
+        self._escaped_counters = set()  # Those of the reports with that containment
         self._announced_counts = set()  # These escapes have had an event, which a restore can have lost.
         self._highest_counter = -1  # That of any report with an escape count whose webhook has succeeded
         self._former_ranch = None
@@ -131,8 +133,11 @@ class CountedEscapeWorld(EscapeWorld):
         ranch.positions[collar.dev_eui], ranch.max_report_bytes = position, self._max_report_bytes
         uplink = structs.replace(self._build_frame(sent_at), port=collar.report_port)
         self._true_counts[counter] = self._true_count
-        if decode_report(uplink.payload).escape_count is not None:
+        report = decode_report(uplink.payload)
+        if report.escape_count is not None:
             self._counters[uplink.payload] = counter
+        if report.containment is Containment.ESCAPED:
+            self._escaped_counters.add(counter)
         return uplink
 
     def _deliver_uplink(self, uplink):
@@ -205,8 +210,9 @@ class CountedEscapeWorld(EscapeWorld):
 
     def list_errors(self):
         stored_counts = Counter(self._list_stored_counts())
-        accepted_counts = {self._true_counts[counter] for counter in self.store.accepted_counters}
-        reported_counts = {count for count in accepted_counts if count % 2}
+        reported_counts = {
+            self._true_counts[counter] for counter in self.store.accepted_counters & self._escaped_counters
+        }
         shown_counts = set(self.list_shown_counts())
         checks = {
             "two events for one escape": any(event_count > 1 for event_count in stored_counts.values()),

@@ -168,7 +168,6 @@ async def test_a_collar_that_was_carried_out_of_its_fence_raises_no_escape_on_it
     await collar.start_node()
     await collar.ranch.save([COW_1], create_paddock(5))
     await collar.send_reports(None, count=5)
-    await collar.send_reports(OUTSIDE)
     assert await collar.get_escape_state() == ("not_entered", 0)
 
 

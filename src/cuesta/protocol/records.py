@@ -162,9 +162,9 @@ class ContainmentReport(Struct, frozen=True, gc=False, array_like=True):
     # In protocol 3: the report counter, plus 2**32 for each earlier key of the collar
     report_number: int | None = None
     escape_count: int = 0
-    # If not 0, this entry stands for an unreported escape that began this many changes before `escape_count`.
-    change_lag: int = 0
-    previous_report_number: int = 0  # With `change_lag`: the last report that was known to precede the escape
+    is_unreported: bool = False  # The entry stands for an escape that only the rise of the count has shown.
+    change_lag: int = 0  # That escape began this many changes before `escape_count`.
+    previous_report_number: int = 0  # The last report that was known to precede it
     previous_reported_at: float = 0.0
 
     @property

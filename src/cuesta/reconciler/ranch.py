@@ -290,7 +290,7 @@ class RanchReconciler:
         if report and (transfer := report.progress.transfer if report.progress else transfer):
             delivery = self._dispatcher.backlog.by_collar.get(uplink.dev_eui)
             is_ignoring = delivery is not None and delivery.is_ignored
-            storage_loss = detect_storage_loss(collar, is_ignoring, transfer, report, received_at)
+            storage_loss = detect_storage_loss(collar, is_ignoring, transfer, reading, received_at)
         if reading.novelty is Novelty.UNVERIFIED:
             storage_loss = storage_loss or request_rollback_evidence(collar, received_at)
             rejection = collar.find_unsaved_rejection(now)

@@ -23,7 +23,9 @@ class Escape:
     def started_at(self) -> float:
         """Return the time of `first`, or the earliest possible one if only a count has shown the escape."""
         first = self.first
-        return min(first.previous_reported_at, first.reported_at) if first.change_lag else first.reported_at
+        return (
+            min(first.previous_reported_at, first.reported_at) if first.is_unreported else first.reported_at
+        )
 
     @property
     def has_returned(self) -> bool:

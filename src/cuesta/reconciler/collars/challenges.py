@@ -9,7 +9,6 @@ challenge proves that a report is from after the latest escape and the latest re
 
 from cuesta.protocol.fragment import NO_HINT, Fragment, Transfer, TransferPlan, encode_fragment
 from cuesta.protocol.records import CollarRecord, StorageLoss
-from cuesta.protocol.report import Report
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reports.liveness import (
     build_liveness_transfer,
@@ -18,6 +17,7 @@ from cuesta.reports.liveness import (
     may_precede_restore,
 )
 from cuesta.reports.trackers import get_counter_order
+from cuesta.reports.tracking import Novelty, Reading
 
 # This interval limits the versions that a collar consumes if no reissue helps it.
 MIN_REISSUE_INTERVAL_S = 6 * 3600.0
@@ -34,13 +34,16 @@ def build_storage_challenge(record: CollarRecord) -> Transfer:
 
 
 def detect_storage_loss(
-    collar: CollarState, is_ignoring: bool, transfer: Transfer, report: Report, received_at: float
+    collar: CollarState, is_ignoring: bool, transfer: Transfer, reading: Reading, received_at: float
 ) -> StorageLoss | None:
-    """`transfer` is from `report`, or from an earlier frame of the same sequence."""
-    record = collar.record
+    """`transfer` is from the uplink of `reading`, or from an earlier frame of the same sequence."""
+    record, report, is_proven = collar.record, reading.report, True
+    if get_counter_order(collar):  # Anyone can compute the nonce, so only the latest authentic report proves.
+        report, is_proven = reading.credible_report, reading.novelty is Novelty.LATEST
+    if report is None or (collar.is_protocol_3 and not is_proven):
+        return None
     if not (collar.lacks_fences(report.active) and transfer == build_storage_challenge(record)):
         return None
-    is_proven = collar.is_protocol_3 or get_counter_order(collar) is None
     is_new = record.confirmed_version not in (0, collar.settled_loss_version)
     if is_new or (is_ignoring and received_at > collar.reissued_at + MIN_REISSUE_INTERVAL_S):
         return StorageLoss(

@@ -16,11 +16,9 @@ from cuesta.reports.tracking import ObservedCollar
 def build_entry(
     uplink: Uplink, active: ActiveSection, position: Point | None, number: int, escape_count: int, now: float
 ) -> ContainmentReport:
-    """Return the log's entry for a report. An odd count shows an escape even without a valid fix."""
     return structs.replace(
         build_containment_report(uplink, active, position, Arrival.HIGHEST, now),
-        digest=_compute_digest(number),
-        containment=Containment.ESCAPED if escape_count % 2 else active.containment,
+        digest=-1 - number * ESCAPE_COUNT_MODULUS,  # Those of protocol 1 and 2 are not negative.
         report_number=number,
         escape_count=escape_count,
     )
@@ -34,6 +32,8 @@ def advance_enforcement(
     is_plausible = earliest_time <= timestamp <= now + MAX_WEBHOOK_LATENCY_S
     order.enforced_at = min(timestamp, now) if is_plausible else now
     order.clock_offset_s = order.enforced_at - timestamp
+    if escape_count != order.escape_count:
+        order.escape_bound = None
     order.enforcement_number, order.escape_count = number, escape_count
     order.containment, order.active_version = active.containment, active.receipt.version
 
@@ -45,22 +45,47 @@ def log_latest_entry(
     entry = _set_time(entry, order.enforced_at)
     known_count = entry.escape_count if previous.escape_count is None else previous.escape_count
     change_count = (entry.escape_count - known_count) % ESCAPE_COUNT_MODULUS
-    for change_lag in range(1 + entry.escape_count % 2, change_count, 2)[::-1]:
-        unreported_escape = structs.replace(
-            entry,
-            digest=_compute_digest(order.enforcement_number, change_lag),
-            containment=Containment.ESCAPED,
-            version=previous.active_version or entry.version,
-            position=None,
-            change_lag=change_lag,
-            previous_report_number=previous.enforcement_number,
-            previous_reported_at=previous.enforced_at,
+    bound = previous.enforcement_number, previous.enforced_at
+    for change_lag in reversed(range(1 + entry.escape_count % 2, change_count, 2)):
+        _log_unreported_escape(
+            collar,
+            structs.replace(entry, version=previous.active_version or entry.version),
+            change_lag,
+            bound,
         )
-        collar.observation.add_unsaved_report(unreported_escape)
-    may_end_escape = collar.record.is_escaped or collar.observation.unsaved_reports
-    if change_count or entry.is_escaped or may_end_escape or is_delayed_walk(entry):
+    if change_count and entry.escape_count % 2:
+        order.escape_bound = bound
+    elif entry.is_escaped:
+        order.escape_bound = order.escape_bound or (order.enforcement_number, order.enforced_at)
+    is_escaping = order.escape_bound or collar.record.is_escaped or collar.observation.unsaved_reports
+    if change_count or is_escaping or is_delayed_walk(entry):
+        _log_current_entry(collar, order, entry)
+
+
+def _log_current_entry(collar: ObservedCollar, order: CounterOrder, entry: ContainmentReport) -> None:
+    """Without a valid fix, or with a new fence, only the count shows even the escape in progress."""
+    if order.escape_bound and not entry.is_escaped:
+        _log_unreported_escape(collar, entry, 0, order.escape_bound)
+    else:
         collar.observation.add_unsaved_report(entry)
-        order.logged_number = order.enforcement_number
+    order.logged_number = order.enforcement_number
+
+
+def _log_unreported_escape(
+    collar: ObservedCollar, entry: ContainmentReport, change_lag: int, bound: tuple[int, float]
+) -> None:
+    """`bound` is the number and the time of the last report that is known to precede the escape."""
+    placeholder = structs.replace(
+        entry,
+        digest=entry.digest - change_lag,
+        containment=Containment.ESCAPED,
+        position=None,
+        is_unreported=True,
+        change_lag=change_lag,
+        previous_report_number=bound[0],
+        previous_reported_at=bound[1],
+    )
+    collar.observation.add_unsaved_report(placeholder)
 
 
 def log_earlier_entry(collar: ObservedCollar, order: CounterOrder, entry: ContainmentReport) -> None:
@@ -81,15 +106,9 @@ def log_known_state(collar: ObservedCollar, order: CounterOrder, now: float) -> 
     uplink = Uplink(collar.record.dev_eui, "", order.enforced_at, order.frame_counter, 0, b"", 0, 0, 0, [])
     active = ActiveSection(Receipt(order.active_version or 0), order.containment)
     entry = build_entry(uplink, active, None, order.enforcement_number, order.escape_count, now)
-    collar.observation.add_unsaved_report(structs.replace(entry, is_time_estimated=True))
-    order.logged_number = order.enforcement_number
+    _log_current_entry(collar, order, structs.replace(entry, is_time_estimated=True))
 
 
 def _set_time(entry: ContainmentReport, time: float) -> ContainmentReport:
     is_estimated = abs(time - entry.timestamp) > MAX_WEBHOOK_LATENCY_S
     return structs.replace(entry, reported_at=time, is_time_estimated=is_estimated)
-
-
-def _compute_digest(report_number: int, change_lag: int = 0) -> int:
-    """The digests of protocol 1 and 2 are not negative."""
-    return -1 - (report_number * ESCAPE_COUNT_MODULUS + change_lag)

@@ -24,7 +24,7 @@ def _get_report_number(report: ContainmentReport) -> int:
 
 def get_lowest_number(report: ContainmentReport) -> int:
     """Return the report number from which the log must be complete for `report` to be added."""
-    return report.previous_report_number if report.change_lag else _get_report_number(report)
+    return report.previous_report_number if report.is_unreported else _get_report_number(report)
 
 
 class CountedLog:
@@ -103,15 +103,15 @@ def _shows_return(escape: Escape, later: ContainmentReport) -> bool:
 
 
 def _add_member(escape: Escape, report: ContainmentReport) -> None:
-    if report.change_lag and report is not escape.first:
+    if report.is_unreported and report is not escape.first:
         return  # The escape is already known.
-    if escape.first.change_lag or _get_member_order(report) < _get_member_order(escape.first):
+    if _get_member_order(report) < _get_member_order(escape.first):
         escape.first = report
         escape.position = report.position or escape.position
     if escape.last.change_lag or _get_member_order(report) > _get_member_order(escape.last):
         escape.last = report
     escape.position = escape.position or report.position
-    escape.is_uncertain |= report.may_be_carried or bool(report.change_lag) or escape.first.is_time_estimated
+    escape.is_uncertain |= report.may_be_carried or report.is_unreported or escape.first.is_time_estimated
 
 
 def _end_escape(escape: Escape, end: ContainmentReport | None, next_escape: Escape | None) -> None:

@@ -35,6 +35,9 @@ class CounterOrder(Struct, gc=False, array_like=True, tag="counters"):
     public_key_id: int | None = None
     # Firmware of protocol 1 or 2 can have sent receipts up to this version before the upgrade.
     upgrade_version: int = 0
+    # The number and the time of the last report before the escape in progress. None if the odd count is from
+    # before the collar's first report, or from an implausible fix.
+    escape_bound: tuple[int, float] | None = None
 
     @property
     def escaped_at(self) -> float:

@@ -69,7 +69,7 @@ async def select_own_reports(
             if own_report := _select_own_report(row, due_fence, report, collar_reports):
                 selected.append(own_report)
             elif (
-                not report.change_lag
+                not report.is_unreported
                 and _estimate_earliest_time(report, collar_reports) <= (row["ended_at"] or 0)
                 and (event := await _record_former_escape(connection, row, report))
             ):
@@ -95,7 +95,7 @@ def _select_own_report(
 ) -> ContainmentReport | None:
     if not report.is_escaped:
         return report
-    if report.change_lag and (row["retired_at"] or report.previous_reported_at < row["started_at"]):
+    if report.is_unreported and (row["retired_at"] or report.previous_reported_at < row["started_at"]):
         return None  # The count also rises while a collar is carried from one animal to the next.
     sent_at = _estimate_time(report, reports)
     uncertain_report = structs.replace(report, may_be_carried=True)
