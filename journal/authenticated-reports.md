@@ -13,7 +13,7 @@ data before and after that move. Protocol 3 has its own tracker and log in `repo
 | Protocol 1, 5,000 runs (the earlier search) | 1 | 7.3% | 45% |
 | Protocol 3, 5,000 runs from seed 200,000 | 0 | 0 | 0 |
 
-The second row showed 40,720 escapes, a quarter of them only by the count. It has eight further faults: reboots, lost flash, invalid fixes, 11-byte reports, changes between reports, steps of the backend's
+The second row showed 40,732 escapes, a quarter of them only by the count. It has eight further faults: reboots, lost flash, invalid fixes, 11-byte reports, changes between reports, steps of the backend's
 clock, a former owner that still gets webhooks, and invented webhooks. About half of its runs begin at the count 240, so that it can wrap.
 `python -m tests.reconciler.escape_search --protocol 3 --first-seed 200000` repeats it.
 

@@ -10,6 +10,7 @@ from cuesta.lorawan.airtime import DataRate
 from cuesta.lorawan.regions import Channel
 from cuesta.protocol.capabilities import (
     GROUP_CAPABILITIES,
+    PROTOCOL_3_CAPABILITIES,
     REFERENCE_CAPABILITIES,
     Capabilities,
 )
@@ -32,6 +33,7 @@ FIRMWARES = {
     "no handover": Capabilities(plan_size=2),
     "reference": REFERENCE_CAPABILITIES,
     "groups": GROUP_CAPABILITIES,  # Released firmware, whose shared-key groups the backend does not use.
+    "protocol 3": PROTOCOL_3_CAPABILITIES,
 }
 _DEFAULT_FIRMWARES = ("protocol 1", "reference", "no handover", "groups", "reference")
 _CHANNEL = Channel(868_100_000, DataRate(7, 125_000))

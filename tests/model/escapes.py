@@ -23,7 +23,7 @@ async def check_accepted_uplink(world, ranch, name, uplink, is_duplicate):
         await world.reset_reports(ranch, [name])
         return
     previous_count = device.reports.min_escape_count
-    device.reports.record_acceptance(report.run_number, report.containment)
+    device.reports.record_acceptance(report.run_number, report.containment, report.escape_count)
     is_superseded = any(
         each.report.run_number > report.run_number and each.report.containment != "not_entered"
         for each in device.delivered_uplinks

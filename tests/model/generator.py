@@ -86,7 +86,7 @@ class StepGenerator:
     def draw_firmwares(self):
         """Most collars have the same firmware, so that a herd is often uniform."""
         stream = self._stream
-        yield steps.InstallFirmware(COLLAR_NAMES, stream.choice(("reference", "groups")))
+        yield steps.InstallFirmware(COLLAR_NAMES, stream.choice(("reference", "protocol 3")))
         for name in stream.sample(COLLAR_NAMES, stream.choice((0, 3, 9))):
             yield steps.InstallFirmware((name,), stream.choice(list(FIRMWARES)))
         if stream.random() < 0.7:

@@ -183,6 +183,22 @@ async def test_a_position_that_cannot_be_completed_is_no_key_mismatch(ranch):
     assert ((await collar.get_status()).flags, collar.frame_counter) == (["never_heard"], 5)
 
 
+@pytest.mark.parametrize(("max_report_bytes", "max_count"), [(51, 2), (11, 90)])
+async def test_a_collar_whose_reports_of_a_distant_area_were_lost_is_asked_for_it(
+    ranch, max_report_bytes, max_count
+):
+    collar, distant_position = Protocol3Driver(ranch, max_report_bytes), (CENTER[0] + 90_000, CENTER[1])
+    await collar.start_node()
+    await settle_collar(collar)
+    for _ in range(8):
+        collar.build_uplink(distant_position, after_s=10)
+    for _ in range(max_count):
+        await collar.send_reports(distant_position, after_s=10)
+        assert (await collar.get_status()).flags == []
+    contact = await collar.get_contact()
+    assert ((contact["longitude"], contact["latitude"]), collar.downlink_count) == (distant_position, 1)
+
+
 async def test_replays_change_nothing(collar):
     uplinks = await collar.send_reports(OUTSIDE, count=3) + await collar.send_reports(count=3)
     await collar.send_reports((CENTER[0] + 1, CENTER[1]), count=2)

@@ -354,7 +354,7 @@ class RanchReconciler:
         if payload and self._dispatcher.offer_idle_payload(
             collar, uplink, payload, may_skip_delivery=may_skip_delivery
         ):
-            record_command(collar, now)
+            record_command(collar, payload, now)
             return True
         return False
 

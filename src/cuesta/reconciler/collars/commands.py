@@ -42,7 +42,9 @@ def choose_command_payload(collar: CollarState, now: float) -> bytes | None:
     return build_command_payload(record.key, record.dev_eui, collar.take_command_counter(now), command)
 
 
-def record_command(collar: CollarState, now: float) -> None:
+def record_command(collar: CollarState, payload: bytes, now: float) -> None:
+    if payload is _STATE_REQUEST and (tracker := get_authenticated_tracker(collar)):
+        tracker.record_state_request()
     collar.command_pause_s = min(2 * collar.command_pause_s or _FIRST_PAUSE_S, _MAX_PAUSE_S)
     collar.command_due_at = now + collar.command_pause_s
 

@@ -93,10 +93,13 @@ def log_earlier_entry(collar: ObservedCollar, order: CounterOrder, entry: Contai
     time = entry.timestamp + order.clock_offset_s
     entry = _set_time(entry, min(time, order.enforced_at))
     is_escaping = entry.is_escaped or collar.record.is_escaped
-    if is_escaping or (entry.report_number or 0) < order.logged_number or is_delayed_walk(entry):
+    may_be_return = entry.escape_count % 2 == 0 and (
+        is_escaping or (entry.report_number or 0) < order.logged_number
+    )
+    if entry.is_escaped or may_be_return or is_delayed_walk(entry):
         collar.observation.add_unsaved_report(entry)
-    if is_escaping and entry.escape_count != order.escape_count:
-        log_known_state(collar, order, entry.arrived_at)  # A restore can have lost the return.
+    if order.escape_bound or (is_escaping and entry.escape_count != order.escape_count):
+        log_known_state(collar, order, entry.arrived_at)  # A restore can have lost it.
 
 
 def log_known_state(collar: ObservedCollar, order: CounterOrder, now: float) -> None:

@@ -49,6 +49,7 @@ class AuthenticatedTracker(Struct, gc=False):
     _status: Status | None = None
     _digest: int | None = None
     _incomplete_count: int = 0
+    _lacks_area: bool = False  # The latest position could not be completed.
 
     def update_record(self, collar: ObservedCollar) -> None:
         """The record can be from before the commit of a key that the collar already uses."""
@@ -73,9 +74,7 @@ class AuthenticatedTracker(Struct, gc=False):
             self.rejection = Condition.MALFORMED_REPORT
             return self._read_unverified_uplink(collar, uplink, None, now)
         if result is None:
-            if decode_report(uplink.payload).format is not Format.POSITION:  # That also needs a nearby point.
-                self.rejection = self.rejection or Condition.KEY_MISMATCH
-            self.needs_whole_state |= is_overdue(collar, now)  # That has the whole counter.
+            self._record_wrong_tag(decode_report(uplink.payload).format, is_overdue(collar, now))
             return self._read_unverified_uplink(collar, uplink, None, now)
         key, source = result
         if source.counter is None:
@@ -105,11 +104,15 @@ class AuthenticatedTracker(Struct, gc=False):
             sent_at = self.order.enforced_at if report.active else min(uplink.received_at, now)
             observation.apply_fix(position, is_plausible, collar.last_seen_at, sent_at)
         if source.area or (position and is_plausible):
-            self.order.nearby_point = source.area or position
+            self.order.nearby_point, self._lacks_area = source.area or position, False
         if source.status_digest is None:
             self._apply_fields(collar, source)
         collar.group_progress = source.group_progress
         self._check_completeness(collar, source)
+
+    def record_state_request(self) -> None:
+        """Small reports need time to answer it."""
+        self._incomplete_count = 0
 
     def needs_return_challenge(self, collar: ObservedCollar) -> bool:
         return False
@@ -120,6 +123,14 @@ class AuthenticatedTracker(Struct, gc=False):
     def record_foreign_escape(self, collar: ObservedCollar, read_at: float) -> None:
         if self.order.enforcement_number > self.order.logged_number:
             log_known_state(collar, self.order, read_at)
+
+    def _record_wrong_tag(self, report_format: Format, is_overdue: bool) -> None:
+        """The tag also covers high bits of the counter and the position, which the whole state has."""
+        if report_format in (Format.POSITION, Format.WIDE_BRIEF):
+            self._lacks_area = True
+        else:
+            self.rejection = self.rejection or Condition.KEY_MISMATCH
+        self.needs_whole_state |= is_overdue or report_format is Format.WIDE_BRIEF
 
     def _read_authentic_report(
         self, collar: ObservedCollar, uplink: Uplink, key: bytes, source: Protocol3Report, now: float
@@ -252,6 +263,7 @@ class AuthenticatedTracker(Struct, gc=False):
             and capabilities.is_protocol_3
             and order.public_key_id is not None
             and order.command_counter is not None
+            and not self._lacks_area
         )
         self._incomplete_count = 0 if is_complete else self._incomplete_count + 1
         if source.status_digest is not None:

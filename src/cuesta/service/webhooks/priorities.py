@@ -14,12 +14,15 @@ from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.report import Containment, Receipt, decode_report, peek_short_report
 from cuesta.protocol.v3 import report_codec
-from cuesta.protocol.v3.report import REPORT_PORT
+from cuesta.protocol.v3.report import REPORT_PORT, Format
 from cuesta.service.webhooks.webhook import Priority
 
 _COLLAR_SLOT_COUNT = 2**24  # With three million collars, a twelfth are displaced by another collar.
 _UPLINK_SLOT_COUNT = 2**16  # The copies of an uplink arrive within milliseconds of each other.
-_BRIEF_PREFIX = b"\x80"  # An idle report of protocol 3 begins with a one bit.
+# The first bytes of the idle reports of protocol 3: a one bit, or the field id of a wide brief
+_BRIEF_PREFIXES = frozenset(
+    bytes([value]) for value in range(256) if value >> 7 or value >> 1 == Format.WIDE_BRIEF
+)
 # Reading a member from its enum class costs as much as a function call.
 _COPY, _IDLE, _DELIVERY, _DURABLE = Priority
 _ESCAPED = Containment.ESCAPED
@@ -89,7 +92,7 @@ class Classifier:
         collar_hash = hash(event.dev_eui)
         collar_slot = collar_hash % _COLLAR_SLOT_COUNT
         port, payload = event.port, event.payload
-        if port != PORT and (port != REPORT_PORT or payload >= _BRIEF_PREFIX):
+        if port != PORT and (port != REPORT_PORT or payload[:1] in _BRIEF_PREFIXES):
             containment = transfer_state = 0
         elif port == PORT and (states := peek_short_report(payload)):
             containment, transfer_state = states
