@@ -1,6 +1,7 @@
 """Runs each test case against a fresh process, and compares its replies with the reference's."""
 
 import asyncio
+import re
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 from random import Random
@@ -8,10 +9,21 @@ from typing import NamedTuple
 
 import psutil
 
-from cuesta.conformance import capability_cases, fence_cases, group_cases, handover_cases, limit_cases
+from cuesta.conformance import (
+    capability_cases,
+    command_cases,
+    fence_cases,
+    handover_cases,
+    limit_cases,
+    membership_cases,
+    message_cases,
+    report_cases,
+)
 from cuesta.conformance.random_case import check_random_traffic
 from cuesta.conformance.script import Script
-from cuesta.protocol.capabilities import CAPABILITY_BITS, Capabilities
+from cuesta.protocol.capabilities import PROTOCOL_3_BIT, Capabilities
+from cuesta.protocol.v3.collar import REFERENCE_FIRMWARE_VERSION
+from cuesta.protocol.v3.report import FirmwareVersion
 
 
 class ImplementationError(Exception):
@@ -21,38 +33,56 @@ class ImplementationError(Exception):
 class CaseResult(NamedTuple):
     name: str
     rule: str
-    # These are the commands and expected replies, up to the first that failed.
+    # The commands and expected replies, up to the first that failed.
     exchanges: list[tuple[str, str]]
-    actual_reply: str | None  # This is None if the case passed.
+    actual_reply: str | None  # None if the case passed.
+    is_protocol_3: bool
 
 
 async def run_cases(command: Sequence[str], seed: int, timeout_s: float) -> AsyncIterator[CaseResult]:
-    capabilities = await _read_capabilities(command, timeout_s)
-    protocol_2_cases = (
-        [*capability_cases.CASES, *handover_cases.CASES, *limit_cases.PROTOCOL_2_CASES]
-        if capabilities
-        else []
-    )
-    if capabilities:
-        protocol_2_cases += (
-            group_cases.CASES if capabilities.groups else [group_cases.check_unsupported_setup]
-        )
-    for case in [*fence_cases.CASES, *limit_cases.CASES, *protocol_2_cases, check_random_traffic]:
+    capabilities, firmware_version = await _identify_collar(command, timeout_s)
+    for case in _list_cases(capabilities):
         name = case.__name__.removeprefix("check_")
-        case(script := Script(capabilities, Random(f"{name} {seed}")))
+        case(script := Script(capabilities, Random(f"{name} {seed}"), firmware_version))
         count, actual_reply = await _find_difference(command, script.exchanges, timeout_s)
-        yield CaseResult(name, case.__doc__ or "", script.exchanges[:count], actual_reply)
+        yield CaseResult(
+            name,
+            case.__doc__ or "",
+            script.exchanges[:count],
+            actual_reply,
+            script.capabilities.is_protocol_3,
+        )
 
 
-async def _read_capabilities(command: Sequence[str], timeout_s: float) -> Capabilities | None:
+def _list_cases(capabilities: Capabilities | None) -> list[Callable[[Script], None]]:
+    cases = [*fence_cases.CASES, *limit_cases.CASES]
+    if capabilities:
+        cases += *capability_cases.CASES, *handover_cases.CASES, *limit_cases.PROTOCOL_2_CASES
+        if not capabilities.is_protocol_3:
+            cases.append(command_cases.check_unsupported_commands)
+        elif capabilities.groups:
+            cases += *command_cases.CASES, *report_cases.CASES, *membership_cases.CASES, *message_cases.CASES
+        else:
+            cases += *command_cases.CASES, *report_cases.CASES, membership_cases.check_unsupported_membership
+    return [*cases, check_random_traffic]
+
+
+async def _identify_collar(
+    command: Sequence[str], timeout_s: float
+) -> tuple[Capabilities | None, FirmwareVersion]:
     async with _start_process(command, timeout_s) as send_command:
         reply = await send_command(f"reset {bytes(8).hex()} {bytes(16).hex()}")
     if reply == "-":
-        return None
+        return None, REFERENCE_FIRMWARE_VERSION
     try:
-        if 4 * len(reply) != CAPABILITY_BITS:
-            raise ValueError("expected '-' or 6 hexadecimal digits")
-        return Capabilities.from_int(int.from_bytes(bytes.fromhex(reply)))
+        if not (match := re.fullmatch(r"([0-9a-f]{6})(?: (\d+)\.(\d+)\.(\d+))?", reply)):
+            raise ValueError("expected '-', or 6 hexadecimal digits and in protocol 3 the firmware version")
+        field, *numbers = match.groups()
+        if numbers[0] is None:
+            return Capabilities.from_int(int(field, 16)), REFERENCE_FIRMWARE_VERSION
+        return Capabilities.from_int(int(field, 16) | PROTOCOL_3_BIT), FirmwareVersion(
+            *bytes(map(int, numbers))
+        )
     except ValueError as error:
         raise ImplementationError(f"invalid reply {reply!r} to reset: {error}") from error
 

@@ -10,13 +10,22 @@ from cuesta.protocol.capabilities import NO_CAPABILITIES, Capabilities
 from cuesta.protocol.fence import Assignment, Fence, Point, Ring, add_points
 from cuesta.protocol.fragment import NO_HINT, PollHint, TransferPlan, plan_move_list, plan_transfer
 from cuesta.protocol.move_list import MoveList
+from cuesta.protocol.v3.collar import REFERENCE_FIRMWARE_VERSION
+from cuesta.protocol.v3.commands import Command, build_command_payload
+from cuesta.protocol.v3.report import FirmwareVersion
+from cuesta.protocol.v3.signatures import SigningKey
 
 CENTER = (-450_000, 4_020_000)
 _START_TIME = 1_800_000_000
 
 
 class Script:
-    def __init__(self, capabilities: Capabilities | None, random: Random) -> None:
+    def __init__(
+        self,
+        capabilities: Capabilities | None,
+        random: Random,
+        firmware_version: FirmwareVersion = REFERENCE_FIRMWARE_VERSION,
+    ) -> None:
         self.is_protocol_2 = capabilities is not None
         self.capabilities = capabilities or NO_CAPABILITIES
         self.random = random
@@ -26,9 +35,13 @@ class Script:
         self.now = _START_TIME
         self.has_valid_time = True
         self.version = 0
+        self.command_counter = 0
+        self.signing_key = SigningKey(self.key * 2)
         self._timer_s = 0
-        self._shell = CollarShell(capabilities)
+        self._shell = CollarShell(capabilities, firmware_version)
         self.restart(f"reset {self.dev_eui} {self.key.hex()}")
+        if self.capabilities.is_protocol_3:
+            self.run_command(f"provision {self.signing_key.public_key.hex()}")
 
     @property
     def library(self) -> tuple[Fence, ...]:
@@ -79,6 +92,10 @@ class Script:
         move = self.create_move(fence, delay_s)
         return replace(move, predecessor_set=fingerprints, is_correction=is_correction)
 
+    def plan_fence(self) -> TransferPlan:
+        """Plan a new version with a fence of several fragments."""
+        return plan_transfer(self.create_move(self.draw_fence()))
+
     def list_payloads(self, plan: TransferPlan, hint: PollHint = NO_HINT) -> list[bytes]:
         indices = range(plan.transfer.fragment_count)
         return [plan.build_payload(self.key, self.dev_eui, index, hint) for index in indices]
@@ -88,6 +105,14 @@ class Script:
         for payload in payloads:
             self.run_command(f"downlink {payload.hex() or '-'}")
             self.check_state(None, max_bytes)
+
+    def build_command(self, command: Command) -> bytes:
+        """Return the downlink with `command` and a new counter."""
+        self.command_counter += self.random.randint(1, 1000)
+        return build_command_payload(self.key, self.dev_eui, self.command_counter, command)
+
+    def send_command(self, command: Command, max_bytes: int = 51) -> None:
+        self.send_payloads([self.build_command(command)], max_bytes)
 
     def send_plan(self, plan: TransferPlan) -> None:
         self.send_payloads(self.list_payloads(plan))

@@ -99,11 +99,12 @@ def test_collar_stops_all_stimuli_at_its_pulse_limit_until_the_period_ends():
         0,
     ]
     collar.reboot()
-    collar.advance_time(87_399)
+    collar.advance_time(0)
+    collar.advance_time(86_399)
     report = read_report(collar)
     assert report.condition.is_pulse_limit_reached
     assert (report.stimuli.cue_count, report.stimuli.pulse_count) == (1, 2)
-    collar.advance_time(87_400)
+    collar.advance_time(86_400)
     assert collar.give_stimulus(is_pulse=True)
 
 

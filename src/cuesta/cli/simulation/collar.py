@@ -1,6 +1,7 @@
 """``cuesta collar``: tools for firmware engineers."""
 
 import asyncio
+import re
 import shlex
 import shutil
 import sys
@@ -12,8 +13,14 @@ import typer
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.conformance.runner import CaseResult, ImplementationError, run_cases
 from cuesta.conformance.shell import CollarShell
-from cuesta.protocol.capabilities import GROUP_CAPABILITIES, REFERENCE_CAPABILITIES
+from cuesta.protocol.capabilities import (
+    PROTOCOL_3_BIT,
+    PROTOCOL_3_CAPABILITIES,
+    REFERENCE_CAPABILITIES,
+    Capabilities,
+)
 from cuesta.protocol.report import decode_report
+from cuesta.protocol.v3 import report_codec
 
 app = typer.Typer()
 
@@ -54,16 +61,24 @@ def test_collar(
 
 @app.command("reference")
 def run_reference(
-    protocol: Annotated[int, typer.Option(min=1, max=2, help="1 or 2.")] = 2,
-    groups: Annotated[
-        bool, typer.Option("--groups", help="Add the groups and corrections capabilities.")
-    ] = False,
+    protocol: Annotated[int, typer.Option(min=1, max=3, help="1, 2 or 3.")] = 2,
+    capability_field: Annotated[
+        str | None,
+        typer.Option("--capabilities", help="6 hexadecimal digits. The default is that of Cuesta's collars."),
+    ] = None,
 ) -> None:
     """Run the reference collar on standard input and output."""
-    if groups and protocol == 1:
-        raise CommandError("--groups needs --protocol 2")
-    capabilities = GROUP_CAPABILITIES if groups else REFERENCE_CAPABILITIES
-    shell = CollarShell(capabilities if protocol == 2 else None)
+    capabilities = (None, REFERENCE_CAPABILITIES, PROTOCOL_3_CAPABILITIES)[protocol - 1]
+    if capability_field is not None:
+        if capabilities is None or not re.fullmatch("[0-9a-fA-F]{6}", capability_field):
+            raise CommandError(
+                f"--capabilities {capability_field} needs 6 hexadecimal digits and --protocol 2 or 3"
+            )
+        try:
+            capabilities = Capabilities.from_int(int(capability_field, 16) | PROTOCOL_3_BIT * (protocol == 3))
+        except ValueError as error:
+            raise CommandError(f"invalid --capabilities {capability_field}: {error}") from error
+    shell = CollarShell(capabilities)
     for line in filter(str.strip, sys.stdin):
         try:
             print(shell.execute_command(line), flush=True)
@@ -80,15 +95,15 @@ def _report_failure(result: CaseResult, actual_reply: str, output_directory: Pat
     for label, reply in (("expected", expected_reply), ("actual", actual_reply)):
         print(f"      {label:>8}  {reply}")
         if line.startswith("report"):
-            print(f"{'':16}{_describe_report(reply)}")
+            print(f"{'':16}{_describe_report(reply, result.is_protocol_3)}")
     if output_directory:
         output_directory.mkdir(parents=True, exist_ok=True)
         for suffix, lines in zip(("input", "expected"), zip(*result.exchanges, strict=True), strict=True):
             (output_directory / f"{result.name}.{suffix}").write_text("\n".join(lines) + "\n")
 
 
-def _describe_report(reply: str) -> str:
+def _describe_report(reply: str, is_protocol_3: bool) -> str:
     try:
-        return repr(decode_report(bytes.fromhex(reply)))
+        return repr((report_codec.decode_report if is_protocol_3 else decode_report)(bytes.fromhex(reply)))
     except ValueError as error:
         return f"malformed: {error}"

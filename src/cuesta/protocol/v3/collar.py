@@ -84,7 +84,6 @@ class Protocol3Collar(Collar):
     ) -> None:
         self.secure_state = SecureState(public_key)
         self.firmware_version = firmware_version
-        self.motionless_since: float | None = None  # The motion sensor sets this reading of the timer.
         super().__init__(dev_eui, key, structs.replace(capabilities, is_protocol_3=True))
 
     def reboot(self) -> None:
@@ -92,7 +91,8 @@ class Protocol3Collar(Collar):
         self._start_epoch(self.secure_state.epoch + 1)
         self._group_receiver = GroupReceiver()
         self._protocol_3_reporter = Protocol3Reporter(self._seal_report)
-        self._pulse_period_ends_at = self._now + PULSE_PERIOD_S
+        self._pulse_period_ends_at: float | None = None  # The timer's first reading restarts the period.
+        self.motionless_since: float | None = None  # The motion sensor sets this reading of the timer.
 
     def erase_storage(self) -> None:
         self.membership: Membership | None = None
@@ -102,7 +102,9 @@ class Protocol3Collar(Collar):
     def advance_time(self, now: float) -> None:
         super().advance_time(now)
         self._group_receiver.advance_time(now)
-        if now >= self._pulse_period_ends_at:
+        if self._pulse_period_ends_at is None:
+            self._pulse_period_ends_at = now + PULSE_PERIOD_S
+        elif now >= self._pulse_period_ends_at:
             self._period_pulse_count = 0
 
     @property

@@ -7,7 +7,7 @@ from cuesta.protocol.bits import BitReader, BitWriter, DecodeError
 from cuesta.protocol.fragment import TransferPlan, split_body
 from cuesta.protocol.tags import TAG_BYTES, derive_membership_id
 from cuesta.protocol.v3 import signatures
-from cuesta.protocol.v3.commands import SetMembership, Settings, encode_command
+from cuesta.protocol.v3.commands import Command, encode_command
 from cuesta.protocol.v3.membership import MAX_MEMBER_COUNT, Group, read_members, write_members
 
 MAX_BODY_BYTES = 255
@@ -64,9 +64,9 @@ def build_command_message(
     group: Group,
     member_bitmap: int,
     counter: int,
-    command: SetMembership | Settings,
+    command: Command,
 ) -> bytes:
-    """Under a new group key, the named members get consecutive indices from that of the membership."""
+    """Members accept only a membership or settings. Under a new key, they get consecutive indices."""
     body = encode_command(counter, command)
     signature = signing_key.sign(_build_signed_data(group, member_bitmap, get_command_content(body)))
     return encode_message(GroupMessage(False, False, 0, member_bitmap, body, signature))

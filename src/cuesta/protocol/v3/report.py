@@ -128,7 +128,7 @@ class Configuration(Struct, frozen=True, gc=False):
     settings: Settings
 
 
-class Protocol3Report(Struct, frozen=True, gc=False, kw_only=True):
+class Protocol3Report(Struct, frozen=True, gc=False, kw_only=True, repr_omit_defaults=True):
     format: Format
     # Until a report is authenticated, this has only the low 16 bits, unless the report has the epoch field.
     counter: int | None = None

@@ -1,0 +1,136 @@
+"""Test cases for the commands of protocol 3. A case's docstring is the rule that a failure reports."""
+
+from cuesta.conformance.script import CENTER, Script
+from cuesta.protocol.fragment import SHORT_HEADER_BYTES, Fragment, PollHint, Transfer, encode_fragment
+from cuesta.protocol.tags import KEY_BYTES, compute_command_tag
+from cuesta.protocol.v3.commands import (
+    COMMAND_TRANSFER,
+    MAX_COMMAND_COUNTER,
+    MOTIONLESS_LIMIT_UNIT_S,
+    STATE_REQUEST_DATA,
+    SetCollarKey,
+    SetPublicKey,
+    Settings,
+    build_command_payload,
+)
+from cuesta.protocol.v3.signatures import PUBLIC_KEY_BYTES
+
+SETTLING_REPORT_COUNT = 7
+
+
+def check_unsupported_commands(script: Script) -> None:
+    """In protocol 2, a command is an ordinary fragment of version 0."""
+    script.send_command(_draw_settings(script))
+
+
+def check_commands(script: Script) -> None:
+    """A command replaces its value and the command counter, which survive the loss of flash."""
+    script.send_fence(script.draw_fence())
+    for restart_command in ("reboot", "erase"):
+        for command in (_draw_settings(script), SetPublicKey(script.random.randbytes(PUBLIC_KEY_BYTES))):
+            script.check_reports(SETTLING_REPORT_COUNT)
+            script.send_command(command)
+            script.check_reports(3)
+        script.restart(restart_command)
+        script.check_state()
+
+
+def check_command_replay(script: Script) -> None:
+    """A command needs a counter above the command counter, also after the loss of flash."""
+    replayed = script.build_command(_draw_settings(script))
+    script.send_payloads([replayed])
+    script.send_command(_draw_settings(script))
+    for restart_command in ("reboot", "erase"):
+        script.restart(restart_command)
+        script.check_reports(SETTLING_REPORT_COUNT)
+        script.send_payloads([replayed])
+    for counter in (script.command_counter, script.command_counter + 1, 1 << 31, 5, MAX_COMMAND_COUNTER):
+        script.send_payloads(
+            [build_command_payload(script.key, script.dev_eui, counter, _draw_settings(script))]
+        )
+
+
+def check_invalid_commands(script: Script) -> None:
+    """A command with a wrong tag, length or value only makes every field pending."""
+    valid = script.build_command(_draw_settings(script))
+    payloads = [
+        valid[:-1],
+        valid + b"\0",
+        valid[: SHORT_HEADER_BYTES + 1],
+        valid[:-1] + bytes([valid[-1] ^ 1]),
+    ]
+    payloads.append(build_command_payload(bytes(KEY_BYTES), script.dev_eui, 1, _draw_settings(script)))
+    payloads.append(
+        build_command_payload(bytes(KEY_BYTES), script.dev_eui, 1, SetCollarKey(script.key[::-1]))
+    )
+    for kind, content in (
+        (0x2F, b"\0\1"),
+        (0x2F, b"\1\0"),
+        (0x2F, b"\1\1\1"),
+        (0x2D, bytes(31)),
+        (0x2B, b"\1\1"),
+    ):
+        tag = compute_command_tag(script.key, script.dev_eui, 1, bytes([kind]) + content)
+        payloads.append(valid[:SHORT_HEADER_BYTES] + bytes([kind, 0, 0, 0, 1]) + content + tag)
+    for payload in payloads:
+        script.check_reports(SETTLING_REPORT_COUNT)
+        script.send_payloads([payload])
+
+
+def check_command_header(script: Script) -> None:
+    """A command needs version 0, and the other fields of its header do not matter."""
+    for version in (0, 1):
+        data = script.build_command(_draw_settings(script))[SHORT_HEADER_BYTES:]
+        transfer = Transfer(version, is_raw=True, fragment_count=5)
+        script.send_payloads([encode_fragment(Fragment(transfer, 3, PollHint(60, 4), data))])
+
+
+def check_command_during_transfer(script: Script) -> None:
+    """A command leaves the partial transfer and its hint as they are."""
+    first, *others = script.list_payloads(script.plan_fence(), PollHint(120, 2))
+    script.send_payloads([first, script.build_command(_draw_settings(script)), *others])
+
+
+def check_state_request(script: Script) -> None:
+    """Any other fragment of version 0 makes every field pending, and starts acknowledging."""
+    script.send_fence(script.draw_fence())
+    for max_bytes in (51, 11):
+        script.check_reports(SETTLING_REPORT_COUNT)
+        request = encode_fragment(Fragment(COMMAND_TRANSFER, 0, PollHint(60, 2), STATE_REQUEST_DATA))
+        script.send_payloads([request], max_bytes)
+        script.check_reports(24, CENTER, max_bytes)
+
+
+def check_collar_key_change(script: Script) -> None:
+    """A new key is applied with any counter, restarts the report counter, and ends the old key's use."""
+    script.send_fence(script.draw_fence())
+    script.send_fence(script.draw_fence(), delay_s=100_000)
+    for restart_command in ("reboot", "erase"):
+        script.restart()
+        script.command_counter = MAX_COMMAND_COUNTER - 1000
+        script.send_command(_draw_settings(script))
+        script.command_counter = 0
+        new_key = script.random.randbytes(KEY_BYTES)
+        stale_payloads = script.list_payloads(script.plan_fence())
+        script.send_command(SetCollarKey(new_key))
+        script.send_command(_draw_settings(script))
+        script.key = new_key
+        script.send_command(_draw_settings(script))
+        script.send_payloads(stale_payloads)
+        script.restart(restart_command)
+        script.send_fence(script.draw_fence())
+
+
+def _draw_settings(script: Script) -> Settings:
+    return Settings(script.random.randint(1, 255), script.random.randint(1, 255) * MOTIONLESS_LIMIT_UNIT_S)
+
+
+CASES = [
+    check_commands,
+    check_command_replay,
+    check_invalid_commands,
+    check_command_header,
+    check_command_during_transfer,
+    check_state_request,
+    check_collar_key_change,
+]
