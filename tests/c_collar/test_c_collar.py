@@ -14,7 +14,7 @@ from cuesta.conformance.runner import run_cases
 from tests.support.vectors import (
     CORRECTION_VECTORS,
     VECTORS_BY_PROTOCOL,
-    assert_collar_follows_group_vectors,
+    assert_collar_follows_protocol_3_vectors,
     assert_collar_follows_vectors,
 )
 
@@ -112,7 +112,7 @@ def test_collar_reproduces_the_vectors(executable, vectors):
 
 def test_collar_reproduces_the_group_vectors(executable):
     with start_collar(executable, PROFILES["newest"]) as execute_command:
-        assert_collar_follows_group_vectors(execute_command)
+        assert_collar_follows_protocol_3_vectors(execute_command)
 
 
 @pytest.mark.parametrize("defect", PROFILE_BY_DEFECT)

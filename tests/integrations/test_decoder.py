@@ -4,14 +4,19 @@ import random
 
 import dukpy
 import pytest
+from msgspec import structs
 
+from cuesta.conformance.message_cases import check_credit
 from cuesta.conformance.random_case import check_random_traffic
+from cuesta.conformance.report_cases import check_small_reports
 from cuesta.conformance.script import Script
 from cuesta.integrations.application import read_decoder_script
 from cuesta.protocol.bits import DecodeError
-from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES, Capabilities
+from cuesta.protocol.capabilities import PROTOCOL_3_CAPABILITIES, REFERENCE_CAPABILITIES, Capabilities
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.report import decode_report
+from cuesta.protocol.v3 import report_codec
+from cuesta.protocol.v3.report import REPORT_PORT, Format
 from tests.support.vectors import VECTORS_BY_PROTOCOL
 
 STEPS = [step for vectors in VECTORS_BY_PROTOCOL.values() for step in vectors["steps"]]
@@ -70,6 +75,43 @@ def test_genuine_and_corrupted_reports_give_the_result_of_the_reference_decoder(
             ]
 
 
+def test_protocol_3_reports_give_the_result_of_the_reference_decoder(decode_uplink):
+    generator, formats = random.Random(1), set()
+    script = Script(PROTOCOL_3_CAPABILITIES, generator)
+    for case in (check_small_reports, check_credit, check_random_traffic):
+        case(script)
+    for payload in (
+        bytearray.fromhex(reply) for line, reply in script.exchanges if line.startswith("report")
+    ):
+        if generator.random() < 0.5:
+            payload[generator.randrange(len(payload))] = generator.randrange(256)
+        result = decode_uplink(payload, REPORT_PORT)
+        try:
+            report = report_codec.decode_report(bytes(payload))
+        except DecodeError as error:
+            assert result == {"errors": [str(error)]}
+            continue
+        formats.add(report.format)
+        data = result["data"]
+        assert data["kind"] == report.format.name.lower()
+        for name in ("counter", "status_digest", "escape_count", "battery_percent", "command_counter"):
+            assert data.get(name) == getattr(report, name)
+        for name in ("stimuli", "group_progress"):
+            assert data.get(name) == ((value := getattr(report, name)) and structs.asdict(value))
+        assert data.get("firmware_version") == (report.firmware_version and str(report.firmware_version))
+        assert data.get("area") == convert_to_degrees(report.area)
+        if report.condition:
+            expected_status = structs.asdict(report.condition)
+            assert data["status"] == expected_status | {"handover": report.condition.handover.name.lower()}
+        if report.format is Format.WHOLE:
+            assert data["containment"] == report.containment.name.lower()
+            assert data["active"]["version"] == report.active_version
+            assert data["stored"]["version"] == report.stored_version
+            assert data["telemetry"]["position"] == convert_to_degrees(report.position)
+    assert formats == set(Format)
+
+
 def test_other_port_and_empty_payload_are_errors(decode_uplink):
-    assert decode_uplink(bytes.fromhex(STEPS[0]["expected_uplink"]), 2) == {"errors": ["fPort 2 is not 10"]}
+    payload = bytes.fromhex(STEPS[0]["expected_uplink"])
+    assert decode_uplink(payload, 2) == {"errors": ["fPort 2 is neither 10 nor 11"]}
     assert decode_uplink(b"") == {"errors": ["payload is truncated"]}

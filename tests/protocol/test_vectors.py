@@ -3,13 +3,13 @@ from msgspec import structs
 
 from cuesta.conformance.shell import CollarShell
 from cuesta.protocol import tags
-from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
+from cuesta.protocol.capabilities import PROTOCOL_3_CAPABILITIES, REFERENCE_CAPABILITIES
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.report import decode_report, encode_report
 from tests.support.vectors import (
     CORRECTION_VECTORS,
     VECTORS_BY_PROTOCOL,
-    assert_collar_follows_group_vectors,
+    assert_collar_follows_protocol_3_vectors,
     assert_collar_follows_vectors,
 )
 
@@ -30,9 +30,8 @@ def test_collar_with_corrections_follows_the_vectors():
     assert_collar_follows_vectors(CORRECTION_VECTORS, shell.execute_command)
 
 
-def test_collar_with_groups_follows_the_vectors():
-    shell = CollarShell(structs.replace(REFERENCE_CAPABILITIES, corrections=True, groups=True))
-    assert_collar_follows_group_vectors(shell.execute_command)
+def test_protocol_3_collar_follows_the_vectors():
+    assert_collar_follows_protocol_3_vectors(CollarShell(PROTOCOL_3_CAPABILITIES).execute_command)
 
 
 @pytest.mark.parametrize("protocol", VECTORS_BY_PROTOCOL)

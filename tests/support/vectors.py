@@ -5,15 +5,15 @@ from pathlib import Path
 
 _DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 CORRECTION_VECTORS = json.loads((_DOCS_DIRECTORY / "correction-vectors.json").read_text())
-GROUP_VECTORS = json.loads((_DOCS_DIRECTORY / "group-vectors.json").read_text())
+PROTOCOL_3_VECTORS = json.loads((_DOCS_DIRECTORY / "protocol-3-vectors.json").read_text())
 VECTORS_BY_PROTOCOL = {
     protocol: json.loads((_DOCS_DIRECTORY / filename).read_text())
     for protocol, filename in ((1, "protocol-vectors.json"), (2, "protocol-2-vectors.json"))
 }
 
 
-def assert_collar_follows_group_vectors(execute_command):
-    for step in GROUP_VECTORS["steps"]:
+def assert_collar_follows_protocol_3_vectors(execute_command):
+    for step in PROTOCOL_3_VECTORS["steps"]:
         for command, expected_reply in step["exchanges"]:
             assert execute_command(command) == expected_reply, step["description"]
 
