@@ -63,11 +63,12 @@ Stock stacks take a session's first 16-bit counter as the whole value.
 
 ## Reports
 
-Measured sizes in bytes, for a fenced collar:
+Measured sizes in bytes, for a fenced collar unless stated:
 
 | | Protocol 2 | Protocol 3 |
 |---|---|---|
 | Idle | 7, or 9 in a group | 11 |
+| Idle, without a fence or outside it | 14 or 10 | 13 |
 | With a receipt | 11, twelve times | 19, six times |
 | Periodic | 18, every 24 minutes | About 30, every hour |
 | After boot | 18, three times | 44, three times |
@@ -81,6 +82,9 @@ A tag, a counter and a position take 72 of the 88 bits that US915's slowest rate
 | A tag of 24 bits | Forged webhooks would hit one within hours. |
 | The tag covers the status, which is not sent | A backend with an outdated status could not tell a real report from a forged one, so it could not safely ask. |
 | **A digest of the status, under a tag of its own** | The report is authentic whatever the backend knows. A wrong status matches once in 32,768, and only after three lost reports. It is also the test for a fast path: an equal digest means that only the position is new. |
+
+The first version sent a whole report of 19 bytes whenever there was no offset, on the guess that collars nearly always have a fence. In `dawn`, two thirds of all reports
+are from collars without one, and radio energy was 1.38 times unicast's (2,000 collars, seed 21). The wide brief has the position's low bits instead, and its tag covers the rest.
 
 Protocol 2 had no free prefix under 14 bits, so the FPort tells the protocols apart.
 

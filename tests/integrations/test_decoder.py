@@ -8,7 +8,7 @@ from msgspec import structs
 
 from cuesta.conformance.message_cases import check_credit
 from cuesta.conformance.random_case import check_random_traffic
-from cuesta.conformance.report_cases import check_small_reports
+from cuesta.conformance.report_cases import check_small_reports, check_wide_briefs
 from cuesta.conformance.script import Script
 from cuesta.integrations.application import read_decoder_script
 from cuesta.protocol.bits import DecodeError
@@ -78,7 +78,7 @@ def test_genuine_and_corrupted_reports_give_the_result_of_the_reference_decoder(
 def test_protocol_3_reports_give_the_result_of_the_reference_decoder(decode_uplink):
     generator, formats = random.Random(1), set()
     script = Script(PROTOCOL_3_CAPABILITIES, generator)
-    for case in (check_small_reports, check_credit, check_random_traffic):
+    for case in (check_small_reports, check_wide_briefs, check_credit, check_random_traffic):
         case(script)
     for payload in (
         bytearray.fromhex(reply) for line, reply in script.exchanges if line.startswith("report")

@@ -112,6 +112,16 @@ def check_small_reports(script: Script) -> None:
             script.check_state(position, script.random.choice([11, 11, 39]))
 
 
+def check_wide_briefs(script: Script) -> None:
+    """A settled collar without an offset sends a wide brief, unless it has escaped or its area is pending."""
+    far_position = add_points(CENTER, (20_000, -20_000))
+    for fence in (NO_FENCE, _PADDOCK, Fence((create_rectangle(-3000, -3000, 30_000, 3000),))):
+        script.send_fence(fence)
+        for position in (_OUTSIDE, None, CENTER, far_position, add_points(CENTER, (20_000, 0))):
+            for _ in range(SETTLING_REPORT_COUNT):
+                script.check_state(position)
+
+
 def check_details_that_fit(script: Script) -> None:
     """A whole report has each pending detail that still fits, and then earlier receipts."""
     script.version = 1 << 21
@@ -147,6 +157,7 @@ CASES = [
     check_motionless_flag,
     check_refreshes,
     check_small_reports,
+    check_wide_briefs,
     check_details_that_fit,
     check_untagged_reports,
 ]

@@ -33,7 +33,8 @@ var FORMATS = [
   { name: "configuration", read: readConfiguration },
   { name: "active_receipt", read: storeAs("active", readReceipt), isUntagged: true },
   { name: "stored_receipt", read: storeAs("stored", readReceipt), isUntagged: true },
-  { name: "progress", read: storeAs("progress", readProgress), isUntagged: true }
+  { name: "progress", read: storeAs("progress", readProgress), isUntagged: true },
+  { name: "wide_brief", read: readWideBrief }
 ];
 var PREFIXED_FORMAT_COUNT = 3;
 var DETAILS = FORMATS.slice(PREFIXED_FORMAT_COUNT + 5, PREFIXED_FORMAT_COUNT + 11);
@@ -94,6 +95,12 @@ function readBrief(reader, report) {
   report.status_digest = readBits(reader, 15);
   report.containment = "contained";
   report.telemetry = { position: null, offset: readOffset(reader) };
+}
+
+function readWideBrief(reader, report) {
+  report.status_digest = readBits(reader, 15);
+  report.containment = CONTAINMENTS[readBits(reader, 2)];
+  readPositionBits(reader, report);
 }
 
 function readEnforcement(reader, report) {
