@@ -86,6 +86,10 @@ A tag, a counter and a position take 72 of the 88 bits that US915's slowest rate
 The first version sent a whole report of 19 bytes whenever there was no offset, on the guess that collars nearly always have a fence. In `dawn`, two thirds of all reports
 are from collars without one, and radio energy was 1.38 times unicast's (2,000 collars, seed 21). The wide brief has the position's low bits instead, and its tag covers the rest.
 
+Bursts first kept protocol 2's slots, on the guess that neighbours in a burst use different channels. At SF11 and SF12 a report with a receipt is longer than such a slot, and
+on three channels every receipt then collided with its neighbour's: the p99 of `storm` was 96 minutes, and 27 with longer slots and no other change. Their jitter is
+500 ms less, so that rounds stay 27 s apart.
+
 Protocol 2 had no free prefix under 14 bits, so the FPort tells the protocols apart.
 
 The epoch rises at every boot, and the escape count lives in the secure element. An escape count in flash, with an epoch for each loss of it, would have named one

@@ -6,6 +6,7 @@ from cuesta.protocol import tags
 from cuesta.protocol.capabilities import PROTOCOL_3_CAPABILITIES, REFERENCE_CAPABILITIES
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.report import decode_report, encode_report
+from cuesta.protocol.shared_key_groups import build_leave_payload
 from tests.support.vectors import (
     CORRECTION_VECTORS,
     VECTORS_BY_PROTOCOL,
@@ -28,6 +29,13 @@ def test_collar_follows_the_vectors(protocol, capabilities):
 def test_collar_with_corrections_follows_the_vectors():
     shell = CollarShell(structs.replace(REFERENCE_CAPABILITIES, corrections=True))
     assert_collar_follows_vectors(CORRECTION_VECTORS, shell.execute_command)
+
+
+def test_command_to_leave_a_shared_key_group_is_that_of_released_firmware():
+    vectors = VECTORS_BY_PROTOCOL[1]
+    assert (
+        build_leave_payload(bytes.fromhex(vectors["key"]), vectors["dev_eui"]).hex() == "0000000034936e00c7"
+    )
 
 
 def test_protocol_3_collar_follows_the_vectors():

@@ -11,8 +11,9 @@ from benchmarks.in_process import finish_run
 from cuesta.protocol.bursts import MAX_LISTEN_DELAY_MS, ROUNDS_PER_CYCLE
 from cuesta.protocol.capabilities import GROUP_CAPABILITIES
 from cuesta.protocol.fence import NO_FENCE, Assignment
-from cuesta.protocol.group import Membership, build_setup_payload
 from cuesta.protocol.group_records import RanchGroups
+from cuesta.protocol.report import decode_report, encode_report
+from cuesta.protocol.shared_key_groups import build_leave_payload
 from cuesta.protocol.v3.group_frames import divide_message
 from cuesta.reconciler.groups.burst_layout import BurstLayout
 from cuesta.reconciler.groups.demand import GroupDemand
@@ -24,7 +25,6 @@ from cuesta.simulator.report.summary import build_report
 from cuesta.simulator.run.deployment import describe_network
 from cuesta.simulator.world.edit_plan import plan_edits
 from cuesta.simulator.world.layout import build_layout
-from tests.protocol.test_groups import GROUP as SHARED_KEY_GROUP
 from tests.reconciler.harness import Ranch
 from tests.support.fences import KEY, build_payloads
 from tests.support.world import load_small_scenario
@@ -142,13 +142,18 @@ def test_no_group_is_formed_where_none_can_work(overrides, options):
 def test_member_of_a_group_with_a_shared_key_is_told_to_leave():
     ranch = Ranch()
     collar = ranch.add_collar(capabilities=GROUP_CAPABILITIES)
-    collar.receive_downlink(
-        build_setup_payload(KEY, collar.dev_eui, Membership(SHARED_KEY_GROUP, 0)), ranch.now
-    )
-    assert collar.flash.membership
+    build_report, downlinks = collar.build_report, []
+
+    def build_member_report(*arguments):
+        report = decode_report(build_report(*arguments))
+        status = structs.replace(report.status, group_label=0 if downlinks else 37)
+        return encode_report(structs.replace(report, status=status))
+
+    collar.build_report = build_member_report
+    collar.receive_downlink = lambda payload, now: downlinks.append(payload)
     for _ in range(20):
         ranch.exchange_frames(collar)
-    assert collar.flash.membership is None
+    assert downlinks == [build_leave_payload(KEY, collar.dev_eui)]
     assert not ranch.reconciler.groups.roster.groups
 
 

@@ -136,7 +136,8 @@ class Fleet:
     def schedule_report(self, device: Device) -> None:
         """Call after each downlink, which may change the interval."""
         earliest_ms = math.ceil(1000 * (self.epoch + device.reported_at_s)) + MIN_REPORT_GAP_MS
-        device.next_burst = device.collar.plan_burst(earliest_ms)
+        collar = device.collar
+        device.next_burst = collar.plan_burst(earliest_ms) if isinstance(collar, Protocol3Collar) else None
         if device.next_burst:
             time_s = device.next_burst.uplink_at_ms / 1000 - self.epoch
         else:

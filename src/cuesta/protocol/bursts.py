@@ -5,25 +5,21 @@ All times are Unix milliseconds. A group has one burst per round, and idle membe
 
 from msgspec import Struct
 
-from cuesta.protocol.slots import SLOT_DURATIONS_MS, find_slot_start_ms
-
+# By spreading factor. A slot holds a whole report with a receipt; journal/protocol-3.md has the reason.
+BURST_SLOT_DURATIONS_MS = {7: 100, 8: 160, 9: 260, 10: 480, 11: 1020, 12: 1840}
 ROUND_MS = 30_000
 ROUNDS_PER_CYCLE = 10
 CYCLE_MS = ROUND_MS * ROUNDS_PER_CYCLE
-MAX_JITTER_MS = 12_000  # With the longest slot, this keeps consecutive bursts 27 to 33 s apart.
+MAX_JITTER_MS = 11_500  # With the longest slot, this keeps consecutive bursts 27 to 33 s apart.
 MIN_REPORT_GAP_MS = 27_000
-# This is the longest delay from the end of an uplink to a Class A receive window.
+# The longest delay from the end of an uplink to a Class A receive window.
 MAX_LISTEN_DELAY_MS = 16_000
-SENDER_COUNT = 16  # Each window has this many frame counters, so that two senders never share one.
-
-_MAX_WINDOW_COUNT = 4
-_FIRST_COUNTED_ROUND = 58_000_000  # This round was in 2025. Frame counters fit in 32 bits until 2088.
 
 
 class GroupWindow(Struct, frozen=True, gc=False):
-    start_ms: int  # This is the nominal start of a frame's preamble.
+    start_ms: int  # The nominal start of a frame's preamble.
     frame_counters: range  # A frame with any other LoRaWAN frame counter is a replay.
-    session_period: int = 0
+    session_period: int
 
 
 class Burst(Struct, frozen=True, gc=False):
@@ -39,13 +35,13 @@ class BurstSchedule(Struct, frozen=True, gc=False):
     phase_ms: int
     slot_spreading_factor: int
     members_per_slot: int
-    window_offset_ms: int  # This is the time from the start of the burst to the first group window.
+    window_offset_ms: int  # The time from the start of the burst to the first group window.
     window_spacing_ms: int
     window_count: int
 
     @property
     def slot_ms(self) -> int:
-        return SLOT_DURATIONS_MS[self.slot_spreading_factor]
+        return BURST_SLOT_DURATIONS_MS[self.slot_spreading_factor]
 
     def get_start_ms(self, round_index: int) -> int:
         nominal_ms = round_index * ROUND_MS + self.phase_ms
@@ -53,20 +49,11 @@ class BurstSchedule(Struct, frozen=True, gc=False):
         first_jitter_ms = hash_pair(self.seed, cycle_index) % MAX_JITTER_MS
         last_jitter_ms = hash_pair(self.seed, cycle_index + 1) % MAX_JITTER_MS
         jitter_ms = (first_jitter_ms * (CYCLE_MS - elapsed_ms) + last_jitter_ms * elapsed_ms) // CYCLE_MS
-        return find_slot_start_ms(nominal_ms + jitter_ms, self.slot_spreading_factor)
+        earliest_ms = nominal_ms + jitter_ms
+        return earliest_ms + -earliest_ms % self.slot_ms
 
     def get_slot_offset_ms(self, member_index: int) -> int:
         return member_index // self.members_per_slot * self.slot_ms
-
-    def list_windows(self, round_index: int) -> tuple[GroupWindow, ...]:
-        start_ms = self.get_start_ms(round_index) + self.window_offset_ms
-        counter = (round_index - _FIRST_COUNTED_ROUND) * _MAX_WINDOW_COUNT * SENDER_COUNT
-        windows = []
-        for _ in range(self.window_count):
-            windows.append(GroupWindow(start_ms, range(counter, counter + SENDER_COUNT)))
-            start_ms += self.window_spacing_ms
-            counter += SENDER_COUNT
-        return tuple(windows)
 
     def find_next_round(self, earliest_start_ms: int) -> int:
         """Return the index of the first round whose burst starts at or after `earliest_start_ms`."""

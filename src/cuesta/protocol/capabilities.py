@@ -75,11 +75,11 @@ class Capabilities(Struct, frozen=True, gc=False):
 
 
 NO_CAPABILITIES = Capabilities()
-# This describes Cuesta's strict Class A firmware, which fits in 32 KiB of flash.
+# Cuesta's strict Class A firmware, which fits in 32 KiB of flash.
 REFERENCE_CAPABILITIES = Capabilities(
     library_size=80, plan_size=24, handover=True, slotted_uplinks=True, short_reports=True, timed_hints=True
 )
-# This describes Cuesta's newest firmware, which adds corrections and group delivery.
+# Released firmware that adds corrections, and groups with a shared key, which the backend does not use.
 GROUP_CAPABILITIES = structs.replace(REFERENCE_CAPABILITIES, corrections=True, groups=True)
 PROTOCOL_3_CAPABILITIES = structs.replace(
     REFERENCE_CAPABILITIES, corrections=True, groups=True, is_protocol_3=True

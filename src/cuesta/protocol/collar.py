@@ -10,12 +10,10 @@ Each `now` is a reading of a monotonic timer. Adding `clock_offset_s` gives Unix
 """
 
 from collections.abc import Callable
-from contextlib import suppress
 from dataclasses import replace
 
 from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.bodies import BodyContent, decode_body
-from cuesta.protocol.bursts import CYCLE_MS, ROUND_MS, Burst
 from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES, NO_CAPABILITIES, Capabilities
 from cuesta.protocol.encoding import is_delta
 from cuesta.protocol.enforcer import Enforcer
@@ -30,8 +28,6 @@ from cuesta.protocol.fragment import (
     Transfer,
     decode_fragment,
 )
-from cuesta.protocol.group import decode_setup
-from cuesta.protocol.group_fragment import build_checksum_identity, decode_group_fragment
 from cuesta.protocol.move_list import DUE_NOTICE_PREFIX, list_kept_moves
 from cuesta.protocol.report import (
     MAX_REPORT_BYTES,
@@ -55,8 +51,7 @@ from cuesta.protocol.tags import (
     compute_receipt_tag,
 )
 
-# This timeout ends fast polling when the backend is gone, and clears a partial transfer with a corrupt
-# version.
+# Ends fast polling when the backend is gone, and clears a partial transfer with a corrupt version.
 TRANSFER_TIMEOUT_S = 12 * 3600
 
 
@@ -73,7 +68,7 @@ class Collar:
         self.dev_eui = dev_eui
         self.is_protocol_2 = capabilities is not None
         self.capabilities = capabilities or NO_CAPABILITIES
-        self.clock_offset_s: float | None = 0.0  # This is None while the collar has no valid time.
+        self.clock_offset_s: float | None = 0.0  # None while the collar has no valid time.
         # These two are in the secure element, and survive the loss of fence storage.
         self._key = key
         self._highest_active_version = 0
@@ -84,9 +79,6 @@ class Collar:
         """Lose all state in RAM."""
         self._set_progress(NO_TRANSFER)
         self._transfer_deadline = 0.0
-        # This key and identity verify the checksum. They depend on how the last fragment arrived.
-        self._checksum_signer = self._key, self.dev_eui
-        self._has_heard_group = False
         self._take_hint(NO_HINT)
         self._remaining_acknowledgements = 0
         self._reporter = Reporter()
@@ -116,51 +108,13 @@ class Collar:
         except DecodeError:
             return
         if fragment.transfer.version or not self._receive_command(fragment.data):
-            self._receive_fragment(fragment, (self._key, self.dev_eui))
+            self._receive_fragment(fragment)
 
     def _receive_command(self, data: bytes) -> bool:
         """Process the data of a fragment of version 0. Return whether no other rule applies to it."""
-        if self.capabilities.groups:
-            with suppress(DecodeError):
-                self._apply_group_setup(data)
-                return True
         return False
 
-    def receive_group_frame(self, payload: bytes, now: float) -> bool:
-        """Process a frame of the group's multicast session. Return whether it names this collar."""
-        self.advance_time(now)
-        membership = self.flash.membership
-        if membership is None:
-            return False
-        group = membership.group
-        self._has_heard_group = True
-        try:
-            fragment, member_bitmap = decode_group_fragment(group, payload)
-        except DecodeError:
-            return False
-        if not member_bitmap >> membership.member_index & 1:
-            return False
-        self._receive_fragment(fragment, (group.key, build_checksum_identity(group, member_bitmap)))
-        return True
-
-    def plan_burst(self, earliest_ms: int) -> Burst | None:
-        """Return the burst of the next report, at or after Unix time `earliest_ms` on the collar's clock.
-
-        None means that `get_report_interval` applies. Call after the receive windows close.
-        """
-        if self.flash.membership is None or self.clock_offset_s is None:
-            return None
-        interval_s = self._get_untimed_interval(CYCLE_MS / 1000, ROUND_MS / 1000)
-        return self.flash.membership.plan_burst(earliest_ms, round(1000 * interval_s / ROUND_MS))
-
-    def _apply_group_setup(self, data: bytes) -> None:
-        membership = decode_setup(self._key, self.dev_eui, data)
-        if membership != self.flash.membership:
-            self.flash = replace(self.flash, membership=membership)
-            self._has_heard_group = False
-            self._set_progress(NO_TRANSFER)
-
-    def _receive_fragment(self, fragment: Fragment, checksum_signer: tuple[bytes, str]) -> None:
+    def _receive_fragment(self, fragment: Fragment) -> None:
         version = fragment.transfer.version
         partial = self._progress.transfer if self._parts else None
         if version <= (self.flash.stored or self.flash.active).version:
@@ -170,8 +124,6 @@ class Collar:
             self._take_hint(fragment.hint)
             self._start_acknowledging()
         elif version >= max(self._highest_active_version, partial.version if partial else 0):
-            if fragment.fragment_index == fragment.transfer.fragment_count - 1:
-                self._checksum_signer = checksum_signer
             self._add_fragment(fragment)
 
     def observe_position(self, position: Point | None) -> Containment:
@@ -203,13 +155,7 @@ class Collar:
         active = ActiveSection(self._active_receipt, self.enforcer.containment)
         status = None
         if self.is_protocol_2:
-            status = StatusSection(
-                has_valid_time=self.clock_offset_s is not None,
-                handover=self._handover_state,
-                capabilities=self.capabilities,
-                group_label=self.flash.membership.group.label if self.flash.membership else 0,
-                has_heard_group=self._has_heard_group,
-            )
+            status = StatusSection(self.clock_offset_s is not None, self._handover_state, self.capabilities)
         receipts = self._stored_receipts
         telemetry = TelemetrySection(position, battery_percent)
         state = Report(active, self._progress, receipts[-1], telemetry, status, receipts[:-1])
@@ -285,7 +231,7 @@ class Collar:
     def _accept_body(self, transfer: Transfer, body: bytes) -> None:
         """Store or activate the moves in `body`, or raise `DecodeError` and change nothing."""
         content = self._decode_body(transfer.version, transfer.is_raw, body[:-TAG_BYTES])
-        if content.compute_checksum(*self._checksum_signer) != body[-TAG_BYTES:]:
+        if content.compute_checksum(self._key, self.dev_eui) != body[-TAG_BYTES:]:
             raise DecodeError("checksum does not match")
         self._accept_content(content)
 

@@ -4,7 +4,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 from cuesta.protocol.fence import NO_FENCE, Assignment, Fence
-from cuesta.protocol.group import Membership
 from cuesta.protocol.handover import MAX_OPEN_FENCE_COUNT, OpenFence
 
 _UNASSIGNED = Assignment(0, NO_FENCE)
@@ -20,7 +19,6 @@ class Flash:
     open_fences: tuple[OpenFence, ...] = ()
     # These are the armed zones of the active fence during a handover.
     armed_zones: frozenset[int] = frozenset()
-    membership: Membership | None = None
 
     @property
     def stored(self) -> Assignment | None:

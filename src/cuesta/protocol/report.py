@@ -10,7 +10,6 @@ from cuesta.protocol.capabilities import CAPABILITY_BITS, Capabilities
 from cuesta.protocol.encoding import read_point, write_point
 from cuesta.protocol.fence import Point
 from cuesta.protocol.fragment import Transfer, read_transfer, write_transfer
-from cuesta.protocol.group import LABEL_BITS
 from cuesta.protocol.tags import TAG_BYTES
 
 MAX_PROTOCOL_1_REPORT_BYTES = 29
@@ -20,6 +19,7 @@ MAX_EARLIER_RECEIPT_COUNT = 7
 MAX_OFFSET_UNITS = 2048
 
 BATTERY_BITS = 7
+_LABEL_BITS = 7
 _GROUP_MARKER = 3  # In place of the handover state, this value announces the group fields.
 _OFFSET_BITS = 12
 _PEEKED_BYTES = 5
@@ -130,7 +130,7 @@ def peek_short_report(payload: bytes) -> tuple[int, int] | None:
         return None
     head = int.from_bytes(payload[:_PEEKED_BYTES])
     if payload[0] >> 1 & 3 == _GROUP_MARKER:
-        head <<= 2 + LABEL_BITS + 1
+        head <<= 2 + _LABEL_BITS + 1
     # The sections, the valid time and the handover state are followed by the kind in bits 32 and 31.
     kind, containment, has_large_version = head >> 31 & 3, head >> 29 & 3, head >> 28 & 1
     if kind != _SHORT or has_large_version:
@@ -171,7 +171,7 @@ def _write_protocol_2(writer: BitWriter, report: Report, status: StatusSection) 
     writer.write(status.has_valid_time, 1)
     if status.group_label:
         writer.write(_GROUP_MARKER, 2)
-        writer.write(status.group_label, LABEL_BITS)
+        writer.write(status.group_label, _LABEL_BITS)
         writer.write(status.has_heard_group, 1)
     writer.write(status.handover, 2)
     if not (active and progress and stored and telemetry):
@@ -197,7 +197,7 @@ def _write_protocol_2(writer: BitWriter, report: Report, status: StatusSection) 
 
 def _read_protocol_2(reader: BitReader) -> Report:
     status_fields = reader.read(3)
-    group_fields = reader.read(LABEL_BITS + 3) if status_fields & 3 == _GROUP_MARKER else None
+    group_fields = reader.read(_LABEL_BITS + 3) if status_fields & 3 == _GROUP_MARKER else None
     kind = reader.read(2)
     active = progress = stored = telemetry = None
     earlier_stored: tuple[Receipt, ...] = ()

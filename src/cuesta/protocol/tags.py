@@ -24,8 +24,7 @@ _CHECKSUM_DOMAIN = 1
 _RECEIPT_DOMAINS = {ReceiptKind.CONFIRMED: 2, ReceiptKind.STORED: 3}
 _MOVE_LIST_DOMAIN = 4
 _DUE_NOTICE_DOMAIN = 5
-_GROUP_SETUP_DOMAIN = 6
-_GROUP_KEY_MASK_DOMAIN = 7
+_GROUP_LEAVE_DOMAIN = 6
 _NETWORK_SESSION_DOMAIN = 8
 _APPLICATION_SESSION_DOMAIN = 9
 _MEMBERSHIP_ID_DOMAIN = _COMMAND_DOMAIN = 10  # The first is under a group's key, the second under a collar's.
@@ -67,21 +66,8 @@ def compute_due_notice_checksum(key: bytes, dev_eui: str, version: int) -> bytes
     return _compute_cmac(_DUE_NOTICE_DOMAIN, key, dev_eui, version, 0, b"")
 
 
-def compute_group_setup_checksum(key: bytes, dev_eui: str, content: bytes) -> bytes:
-    return _compute_cmac(_GROUP_SETUP_DOMAIN, key, dev_eui, 0, 0, content)
-
-
-def apply_group_key_mask(key: bytes, dev_eui: str, parameters: bytes, group_key: bytes) -> bytes:
-    """Encrypt or decrypt `group_key`. No two group keys may be sent with the same `parameters`."""
-    mask = _compute_full_cmac(
-        key, _PREFIX.pack(_GROUP_KEY_MASK_DOMAIN, bytes.fromhex(dev_eui), 0, 0) + parameters
-    )
-    return (int.from_bytes(group_key) ^ int.from_bytes(mask)).to_bytes(KEY_BYTES)
-
-
-def derive_multicast_keys(group_key: bytes) -> tuple[bytes, bytes]:
-    network_key = _compute_full_cmac(group_key, bytes([_NETWORK_SESSION_DOMAIN]))
-    return network_key, _compute_full_cmac(group_key, bytes([_APPLICATION_SESSION_DOMAIN]))
+def compute_group_leave_checksum(key: bytes, dev_eui: str) -> bytes:
+    return _compute_cmac(_GROUP_LEAVE_DOMAIN, key, dev_eui, 0, 0, b"")
 
 
 def derive_session_keys(group_key: bytes, session_period: int) -> tuple[bytes, bytes]:

@@ -141,6 +141,15 @@ def test_escape_is_in_the_next_report_even_during_a_transfer(max_payload_bytes):
     assert (report.containment, report.escape_count, report.active_version) == (Containment.ESCAPED, 1, 3)
 
 
+def test_changed_condition_precedes_the_pending_details_in_small_reports():
+    collar = create_fenced_collar()
+    for _ in range(6):
+        read_report(collar, INSIDE, 11)
+    collar.clock_offset_s = None
+    conditions = [read_report(collar, INSIDE, 11).condition for _ in range(2)]
+    assert Condition(has_valid_time=False) in conditions
+
+
 def test_long_transfer_with_small_reports_still_has_tagged_ones():
     collar = create_fenced_collar()
     collar.receive_downlink(

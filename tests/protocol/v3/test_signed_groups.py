@@ -5,6 +5,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec import structs
 
+from cuesta.protocol.collar import TRANSFER_TIMEOUT_S
 from cuesta.protocol.fence import NO_FENCE, Assignment, Fence
 from cuesta.protocol.fragment import PollHint, plan_move_list, plan_transfer
 from cuesta.protocol.move_list import MoveList
@@ -23,6 +24,8 @@ from cuesta.protocol.v3.group_messages import (
 from cuesta.protocol.v3.membership import Membership
 from cuesta.protocol.v3.report import Format, GroupProgress
 from cuesta.protocol.v3.signatures import SigningKey
+from tests.protocol.strategies import SEEDED, draw_fence
+from tests.protocol.test_collar_safety import STEP_COUNT, corrupt_payload, create_assignments
 from tests.support.protocol_3 import (
     GROUP,
     SIGNING_KEY,
@@ -240,3 +243,37 @@ def test_arbitrary_payloads_change_nothing(payloads):
         send_message(collar, payload + bytes(64))
         read_report(collar)
     assert (collar.flash.active.version, collar.secure_state) == (0, state)
+
+
+@SEEDED
+@given(st.lists(draw_fence(), min_size=1, max_size=3), st.randoms(use_true_random=True))
+def test_interleaved_group_frames_forgeries_and_unicast_fragments_keep_p2(fences, random):
+    moves = create_assignments(fences, random)
+    assigned = {version: move for version, move in moves.items() if random.random() < 0.7}
+    collar, highest_version = create_member(), 0
+    for now in range(STEP_COUNT):
+        move = list(moves.values())[round(random.gauss(now / STEP_COUNT * len(moves), 0.4)) % len(moves)]
+        plan = plan_transfer(move)
+        if move.version in assigned and random.random() < 0.3:
+            plan = random.choice([plan, plan_completion(plan)])
+            index = random.randrange(plan.transfer.fragment_count)
+            collar.receive_downlink(plan.build_payload(*get_credentials(0), index), now)
+        else:
+            signers = [(SIGNING_KEY, GROUP, 1 if move.version in assigned else 2)] * 8
+            signers += (SIGNING_KEY, OTHER_GROUP, 1), (SigningKey(bytes(32)), GROUP, 1)
+            divided = divide_message(build_signed_message(*random.choice(signers), plan))
+            payload = divided.build_payload(random.randrange(16))
+            collar.receive_group_frame(
+                corrupt_payload(payload, random) if random.random() < 0.1 else payload, now
+            )
+        if random.random() < 0.03:
+            collar.reboot()
+        for held in (collar.flash.active, *collar.flash.stored_moves):
+            assert held.version == 0 or held == assigned[held.version]
+        assert collar.flash.active.version >= highest_version
+        highest_version = collar.flash.active.version
+
+    latest = Assignment(max(moves) + 1, LARGE_FENCE)
+    message = build_signed_message(SIGNING_KEY, GROUP, 1, plan_transfer(latest))
+    send_message(collar, message, STEP_COUNT + TRANSFER_TIMEOUT_S)
+    assert collar.flash.active == latest

@@ -3,8 +3,15 @@
 from msgspec import Struct, structs
 
 from cuesta.protocol.bits import BitReader, BitWriter, DecodeError
-from cuesta.protocol.bursts import CYCLE_MS, ROUNDS_PER_CYCLE, Burst, BurstSchedule, GroupWindow, hash_pair
-from cuesta.protocol.slots import SLOT_DURATIONS_MS
+from cuesta.protocol.bursts import (
+    BURST_SLOT_DURATIONS_MS,
+    CYCLE_MS,
+    ROUNDS_PER_CYCLE,
+    Burst,
+    BurstSchedule,
+    GroupWindow,
+    hash_pair,
+)
 from cuesta.protocol.tags import KEY_BYTES, derive_session_keys
 
 MAX_MEMBER_COUNT = 128
@@ -20,7 +27,7 @@ _MAX_WINDOW_COUNT = 4
 _INDEX_BITS = 7
 _TOLERANCE_UNIT_MS = 2
 _FREQUENCY_UNIT_HZ = 100
-_MIN_SPREADING_FACTOR = min(SLOT_DURATIONS_MS)
+_MIN_SPREADING_FACTOR = min(BURST_SLOT_DURATIONS_MS)
 
 
 class Group(Struct, frozen=True, gc=False):
@@ -122,8 +129,8 @@ def decode_membership(data: bytes) -> Membership:
     if not (
         group.label
         and schedule.phase_ms < CYCLE_MS
-        and schedule.slot_spreading_factor in SLOT_DURATIONS_MS
-        and group.spreading_factor in SLOT_DURATIONS_MS
+        and schedule.slot_spreading_factor in BURST_SLOT_DURATIONS_MS
+        and group.spreading_factor in BURST_SLOT_DURATIONS_MS
     ):
         raise DecodeError(f"{structs.replace(group, key=b'')} is out of range")
     return Membership(group, reader.read(_INDEX_BITS))

@@ -32,7 +32,7 @@ class Protocol3Reporter:
     def __init__(self, seal: Callable[[Protocol3Report], bytes]) -> None:
         self._seal = seal
         self._pending_counts: dict[Format, int] = {}  # No count is 0.
-        self._queue = list(_FIELDS)  # The field that was sent longest ago is first.
+        self._queue = list(_FIELDS)  # Small reports send the first field that is pending.
         self._values: dict[Format, object] = {}
         self._area: Point | None = None
         self._refresh_at: float | None = None
@@ -100,6 +100,8 @@ class Protocol3Reporter:
         if values != self._values:
             changed_fields = [field for field, value in values.items() if value != self._values.get(field)]
             self._repeat_fields(changed_fields, CHANGE_REPORT_COUNT)
+            if self._values:
+                self._queue.sort(key=lambda field: _rank_change(field, changed_fields))
             self._values = values
         if self._refresh_at is None:
             self._refresh_at = now + REFRESH_INTERVAL_S
@@ -206,3 +208,9 @@ class Protocol3Reporter:
         return self._earlier_receipts.build_payload(
             earlier_receipts, seal_with_receipts, max_payload_bytes, is_acknowledging
         )
+
+
+def _rank_change(field: Format, changed_fields: list[Format]) -> int:
+    """A changed part of the status goes first, because no brief report is understood without it."""
+    is_first = field in _STATUS_FIELDS and field in changed_fields
+    return _STATUS_FIELDS.index(field) if is_first else len(_STATUS_FIELDS)

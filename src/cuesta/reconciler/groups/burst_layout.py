@@ -10,8 +10,13 @@ from random import Random
 from msgspec import structs
 
 from cuesta.lorawan.regions import RX2_OFFSET_S
-from cuesta.protocol.bursts import CYCLE_MS, MAX_LISTEN_DELAY_MS, ROUND_MS, BurstSchedule
-from cuesta.protocol.slots import SLOT_DURATIONS_MS
+from cuesta.protocol.bursts import (
+    BURST_SLOT_DURATIONS_MS,
+    CYCLE_MS,
+    MAX_LISTEN_DELAY_MS,
+    ROUND_MS,
+    BurstSchedule,
+)
 from cuesta.protocol.v3.membership import SEED_BITS, TIME_UNIT_MS
 from cuesta.reconciler.settings import DeliverySettings
 
@@ -45,7 +50,7 @@ class BurstLayout:
             self.get_max_member_count(spreading_factor) / self._get_max_slot_count(spreading_factor)
         )
         capacity = min(ceil(member_count * _SPARE_FACTOR) + 1, self.get_max_member_count(spreading_factor))
-        burst_ms = ceil(capacity / members_per_slot) * SLOT_DURATIONS_MS[spreading_factor]
+        burst_ms = ceil(capacity / members_per_slot) * BURST_SLOT_DURATIONS_MS[spreading_factor]
         return BurstSchedule(
             seed=0,
             phase_ms=0,
@@ -102,7 +107,7 @@ class BurstLayout:
         return structs.replace(schedule, seed=seed, phase_ms=phase_ms)
 
     def _get_max_slot_count(self, spreading_factor: int) -> int:
-        return max(self._max_burst_ms // SLOT_DURATIONS_MS[spreading_factor], 0)
+        return max(self._max_burst_ms // BURST_SLOT_DURATIONS_MS[spreading_factor], 0)
 
     def _get_burst_ms(self, schedule: BurstSchedule) -> int:
         return max(schedule.window_offset_ms - self._pause_ms, TIME_UNIT_MS)

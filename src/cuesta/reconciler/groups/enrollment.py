@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from cuesta.protocol.group import build_setup_payload
+from cuesta.protocol.shared_key_groups import build_leave_payload
 from cuesta.protocol.v3.commands import SetMembership, build_command_payload
 from cuesta.protocol.v3.membership import Membership
 from cuesta.reconciler.collars.state import CollarState
@@ -35,7 +35,7 @@ class Enrollment:
         if now < attempts.retry_at:
             return None
         if not collar.is_protocol_3:  # Its group has a shared key.
-            return build_setup_payload(collar.record.key, dev_eui, None)
+            return build_leave_payload(collar.record.key, dev_eui)
         counter = collar.take_command_counter(now)
         return build_command_payload(collar.record.key, dev_eui, counter, SetMembership(membership))
 

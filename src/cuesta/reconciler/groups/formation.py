@@ -9,8 +9,8 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from cuesta.protocol.bursts import BURST_SLOT_DURATIONS_MS
 from cuesta.protocol.group_records import GroupRecord, Regrouping, compute_key_digest
-from cuesta.protocol.slots import SLOT_DURATIONS_MS
 from cuesta.protocol.tags import KEY_BYTES
 from cuesta.protocol.v3.membership import LABEL_BITS, Group
 from cuesta.reconciler.collars.state import CollarState
@@ -49,7 +49,7 @@ class Formation:
             collar.capabilities.has_signed_groups
             and collar.record.herd_id
             and collar.has_reliable_clock
-            and collar.spreading_factor in SLOT_DURATIONS_MS
+            and collar.spreading_factor in BURST_SLOT_DURATIONS_MS
             and self._layout.get_max_member_count(collar.spreading_factor)
             and self._links.is_covered(collar, now)
         )
