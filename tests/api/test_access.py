@@ -25,12 +25,14 @@ SHARED_PATH_STATUSES = {
     "/v1/identity/devices/{token_id}": 404,
     "/v1/identity/invitations": 201,
     "/v1/proof-key": 200,
+    "/v1/identity/sign-out": 200,
+    "/v1/invitation": 401,
     "/v1/invitation/accept": 401,
 }
 # The operations are listed by id. Every other operation needs a viewer if its method is GET, and otherwise a
 # farmer.
 OPERATIONS_BY_ROLE = {
-    "viewer": {"invite_own_device", "revoke_own_device"},
+    "viewer": {"invite_own_device", "revoke_own_device", "sign_out"},
     "owner": {
         "create_token",
         "create_invitation",
@@ -127,6 +129,8 @@ def build_requests(operation, template, ids, is_stream_read=False):
             f"?dev_eui={dev_eui}",
             f"?animal_id={quote(PRIVATE_NAME.upper())}",
         ]
+    elif template.endswith("/sign-out"):
+        queries = ["?dry_run=true"]  # The test needs the token for its further requests.
     elif template.endswith("/stream") and not is_stream_read:
         queries = ["?after=-1"]  # This query is refused after authorization. A stream lasts 30 s.
     elif template.endswith("/imports/paddocks"):
@@ -192,9 +196,9 @@ async def test_a_ranch_token_reads_and_changes_nothing_of_another_ranch(
     token = (await ranch.admin.create_token("Ana", role)).token
     if second_ranch == "third":
         async with create_sample_ranch(server) as third_ranch:
-            token = (await join_by_invitation(server, third_ranch, "owner", token))["token"]
+            token = (await join_by_invitation(server, third_ranch, "owner", token, "Ana"))["token"]
     elif second_ranch == "former":
-        access = await join_by_invitation(server, other_ranch, "owner", token)
+        access = await join_by_invitation(server, other_ranch, "owner", token, "Ana")
         await other_ranch.admin.people.remove_person(access["person_id"])
         token = access["token"]
     rows_before = await dump_ranch(other_ranch)

@@ -16,6 +16,7 @@ from tests.support.api import (
     accept_code,
     assert_problem,
     collect_items,
+    join_as_member,
     join_by_invitation,
 )
 from tests.support.resources import WEBHOOK_URL
@@ -44,13 +45,13 @@ async def test_a_second_invitation_adds_a_ranch_under_a_new_secret(server, ranch
 
 async def test_a_token_that_an_owner_has_seen_never_gains_another_ranch(server, ranch, other_ranch):
     [original] = await collect_items(ranch.admin.list_tokens())
-    joined = await join_by_invitation(server, other_ranch, "owner", ranch.token)
+    joined = await join_by_invitation(server, other_ranch, "owner", ranch.token, "Ana")
     assert await get_roles(server, ranch.token) == {ranch.id: "farmer"}
     assert await get_roles(server, joined["token"]) == {ranch.id: "farmer", other_ranch.id: "owner"}
 
-    impostor = (await join_by_invitation(server, ranch, "farmer", name="Ana"))["token"]
+    impostor = (await join_as_member(server, ranch, original.person_id))["token"]
     assert await get_roles(server, await add_device(server, impostor)) == {ranch.id: "farmer"}
-    await server.send_request("DELETE", f"/v1/identity/devices/{original.id}", token=impostor)
+    await ranch.admin.revoke_token(original.id)
     assert await get_roles(server, joined["token"]) == {other_ranch.id: "owner"}
 
 
@@ -150,7 +151,8 @@ async def test_commands_manage_people_and_staff_by_name(server, ranch, run_comma
         ("office", "nobody yet"),
     ]:
         assert expected in await run_command(f"notifications add {name} --to {server.url} --ranch {ranch.id}")
-    assert "withheld: office." in await run_command(f"people remove Ana --ranch {ranch.id}")
+    errors = await run_command(f"people remove Ana --ranch {ranch.id}", returns_errors=True)
+    assert "withheld from: office" in errors
     assert (await run_command(f"notifications list --ranch {ranch.id}")).count("access ended") == 2
     assert "nobody with the name" in await run_command(f"people remove Ana --ranch {ranch.id}", 2)
     assert "role_changed" in await run_command(f"people log --ranch {ranch.id}")
@@ -158,50 +160,20 @@ async def test_commands_manage_people_and_staff_by_name(server, ranch, run_comma
     assert "revoked" in await run_command("staff log", 2)
 
 
-async def revoke_device(server, token, device):
-    reply = await server.send_request("DELETE", f"/v1/identity/devices/{device['id']}", token=token)
-    assert reply.status == 204
-
-
-async def test_a_revocation_reaches_another_ranch_when_the_new_device_joins_it(server, ranch, other_ranch):
+async def test_the_command_revokes_a_device_with_any_saved_login(server, ranch, other_ranch, run_command):
     first, phone = await join_both(server, ranch, other_ranch)
-    replacement = (await join_by_invitation(server, ranch, "farmer"))["token"]
-    await revoke_device(server, replacement, first)
-    finder = await add_device(server, phone["token"])
-    replacement = (await join_by_invitation(server, other_ranch, "viewer", replacement))["token"]
-    assert await get_roles(server, phone["token"]) == await get_roles(server, finder) == {}
-    assert await get_roles(server, replacement) == {ranch.id: "farmer", other_ranch.id: "viewer"}
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="An owner who poses as the person sends the same."
-)
-async def test_a_revocation_reaches_a_ranch_that_the_new_device_lacks(server, ranch, other_ranch):
-    first, phone = await join_both(server, ranch, other_ranch)
-    replacement = (await join_by_invitation(server, ranch, "farmer"))["token"]
-    await revoke_device(server, replacement, first)
+    for link in [
+        await run_command(
+            f"people invite {first['person_id']} --existing --ranch {ranch.id} "
+            f"--url {server.url} --token {ADMIN_TOKEN}"
+        ),
+        f"{server.url}/console/#invitation={(await other_ranch.admin.create_invitation('Vet')).code}",
+    ]:
+        await run_command(f"devices accept '{link.strip()}'")
+    await run_command(f"devices revoke {phone['id']} --ranch {other_ranch.id}")
     assert await get_roles(server, phone["token"]) == {}
-
-
-async def test_an_owner_who_poses_as_a_person_ends_no_access_to_another_ranch(server, ranch, other_ranch):
-    first, phone = await join_both(server, ranch, other_ranch)
-    impostor = (await join_by_invitation(server, ranch, "farmer"))["token"]
-    await revoke_device(server, impostor, first)
-    await join_by_invitation(server, other_ranch, "viewer", impostor, name="Neighbour")
-    await join_both(server, ranch, other_ranch)
-    assert await get_roles(server, phone["token"]) == {other_ranch.id: "viewer"}
-
-
-async def test_the_command_revokes_a_device_with_each_saved_login(server, ranch, other_ranch, run_command):
-    _, phone = await join_both(server, ranch, other_ranch)
-    for each, role in [(ranch, "farmer"), (other_ranch, "viewer")]:
-        code = (await each.admin.create_invitation("Eva", role)).code
-        await run_command(f"devices accept '{server.url}/console/#invitation={code}'")
-    output = await run_command(f"devices revoke {phone['id']}")
-    assert await get_roles(server, phone["token"]) == {}
-    for each in (ranch, other_ranch):
-        assert each.id in output
-        await run_command(f"herds list --ranch {each.id}")
+    for selected in (ranch, other_ranch):
+        await run_command(f"herds list --ranch {selected.id}")
 
 
 async def test_a_replaced_token_ends_and_its_successor_covers_what_it_created(server, ranch):
@@ -228,7 +200,7 @@ async def test_an_invitation_for_someone_else_replaces_a_sign_in_only_if_confirm
 
 
 async def test_the_copy_of_a_token_is_logged_in_its_ranch(server, ranch, other_ranch):
-    await join_by_invitation(server, other_ranch, "farmer", ranch.token)
+    await join_by_invitation(server, other_ranch, "farmer", ranch.token, "Ana")
     logged_ids = {each.details["token_id"] async for each in ranch.admin.people.list_access_log()}
     assert logged_ids == {each.id async for each in ranch.admin.list_tokens()}
 
@@ -269,19 +241,22 @@ async def test_the_command_says_that_a_revocation_has_ended_notifications(server
     body = {"url": WEBHOOK_URL, "person_id": phone["person_id"]}
     await server.send_request("PUT", f"/v1/ranches/{ranch.id}/destinations/eva", body)
     options = f"--url {server.url} --token {ADMIN_TOKEN} --ranch {ranch.id}"
-    assert "eva have ended" in await run_command(
+    assert "destinations end: eva" in await run_command(
         f"tokens revoke {phone['id']} {options}", returns_errors=True
     )
 
 
-@pytest.mark.parametrize(("name", "has_access"), [("Eva", True), ("Luis", False)])
-async def test_an_invitation_to_another_role_keeps_the_persons_notifications(server, ranch, name, has_access):
+@pytest.mark.parametrize(
+    ("name", "query"), [("Eva", "&confirm_same_person=true"), ("Luis", "&confirm_person_change=true")]
+)
+async def test_an_invitation_to_another_role_keeps_the_persons_notifications(server, ranch, name, query):
     phone = await join_by_invitation(server, ranch, "farmer")
     body = {"url": WEBHOOK_URL, "person_id": phone["person_id"]}
     await server.send_request("PUT", f"/v1/ranches/{ranch.id}/destinations/eva", body)
     code = (await ranch.admin.create_invitation(name, "owner")).code
-    path = "/v1/invitation/accept?confirm_person_change=true"
-    await server.send_request("POST", path, token=code, headers={"Current-Token": phone["token"]})
+    accepted = await accept_code(server, code, phone["token"], query=query)
     assert await get_roles(server, phone["token"]) == {}
-    [destination] = [each async for each in ranch.admin.notifications.list_destinations()]
-    assert (destination.person_name, destination.has_access) == ("Eva", has_access)
+    assert await get_roles(server, accepted["token"]) == {ranch.id: "owner"}
+    assert (accepted["person_id"] == phone["person_id"]) == (name == "Eva")
+    [destination] = await collect_items(ranch.admin.notifications.list_destinations())
+    assert (destination.person_id, destination.has_access) == (phone["person_id"], True)

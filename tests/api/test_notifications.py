@@ -114,7 +114,7 @@ async def test_an_open_handover_counts_only_half_an_hour_after_a_silence(ranch):
 async def test_a_farmer_chooses_events_but_never_sees_a_url_or_a_secret(ranch):
     await ranch.admin.notifications.put_destination("ana", DestinationRequest(url=EMAIL_URL))
     request = DestinationRequest(
-        url="http://127.0.0.1/hunter2", person_id=(await ranch.admin.create_token("Ana")).person_id
+        url="http://127.0.0.1/hunter2", person_id=(await anext(ranch.admin.people.list_people())).id
     )
     hook = await ranch.admin.notifications.put_destination("hook", request)
     assert await ranch.admin.notifications.put_destination("hook", request) == hook
@@ -141,7 +141,7 @@ async def test_prune_keeps_the_events_that_a_destination_has_not_received(ranch)
     await Timeline(ranch).advance(300, ranch.dev_euis[:1], battery_percent=5)
     await prune_history(ranch.database, 3600)
     assert len(await collect_items(ranch.client.list_events())) == 1
-    await ranch.admin.notifications.delete_destination("ana")
+    await ranch.admin.notifications.delete_destination("ana", confirm_discard=True)
     await prune_history(ranch.database, 3600)
     assert await collect_items(ranch.client.list_events()) == []
 

@@ -39,6 +39,7 @@ WRITES = {
     "POST /v1/forecasts": Write({"deadline_s": 3600}, {"deadline_s": 1800}),
     "DELETE /v1/identity/devices/{token_id}": Write(token="{device_token}"),
     "POST /v1/identity/invitations": Write(token="{device_token}"),
+    "POST /v1/identity/sign-out": Write(token="{device_token}"),
     "POST /v1/invitation/accept": Write(token="{code}"),
     **{
         key: write

@@ -99,7 +99,7 @@ def test_forecast_names_a_late_ranch_and_its_remedies(ranch, page):
 
 
 def test_administrator_adds_a_destination_and_a_farmer_subscribes(ranch, page, receiver_url):
-    ranch.create_token("Ana")
+    ana = ranch.create_token("Ana")
     page.goto(f"{ranch.console_url}#token={ranch.admin_token}")
     expect(page.get_by_role("heading", name="Cooperative")).to_be_visible()
     page.goto(f"{ranch.console_url}#/ranches/{ranch.id}/notifications")
@@ -114,7 +114,7 @@ def test_administrator_adds_a_destination_and_a_farmer_subscribes(ranch, page, r
     expect(page.get_by_label("Signing secret")).not_to_be_empty()
     confirm_dialog(page, "Close")
 
-    ranch.sign_in(page)
+    page.goto(f"{ranch.console_url}#token={ana['token']}")
     expect(page.get_by_role("banner")).to_contain_text("Ana")
     follow_link(page, "More", "Notifications")
     click_button(page, "Choose events")
@@ -170,7 +170,7 @@ def test_owner_assigns_a_destination_whose_events_are_withheld(ranch, page, rece
     ranch.call_api("DELETE", f"/tokens/{token['id']}")
     ranch.sign_in(page, role="owner")
     page.get_by_role("link", name="Notifications are not arriving: Barn").click()
-    expect(page.get_by_text("Alerts are sent without details")).to_be_visible()
+    expect(page.get_by_text("Alerts are paused")).to_be_visible()
     check_screen(page, "withheld-notifications")
     click_button(page, "Assign")
     page.get_by_label("Belongs to").select_option(label="The whole ranch")

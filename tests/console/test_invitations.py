@@ -3,7 +3,7 @@
 import pytest
 from playwright.sync_api import expect
 
-from tests.support.browser import check_screen, click_button, follow_link
+from tests.support.browser import click_button, follow_link
 from tests.support.console_ranch import ConsoleRanch
 from tests.support.resources import WEBHOOK_URL
 
@@ -11,34 +11,21 @@ from tests.support.resources import WEBHOOK_URL
 def test_link_for_someone_else_replaces_a_sign_in_only_after_a_confirmation(ranch, phone):
     ranch.sign_in(phone, role="owner")
     link = f"{ranch.console_url}#invitation={ranch.call_api('POST', '/invitations', name='Luis')['code']}"
-
-    def attempt_acceptance():
-        phone.goto(link)
-        click_button(phone, "Accept invitation")
-        expect(phone.get_by_role("alert")).to_contain_text("This link is for Luis")
-
-    attempt_acceptance()
-    check_screen(phone, "other-person")
+    phone.goto(link)
+    expect(phone.locator(".facts")).to_have_text("NameLuisLa LomaFarmer")
+    click_button(phone, "Accept invitation")
     click_button(phone, "Go back")
     expect(phone.get_by_role("banner")).to_contain_text("Ana (Owner)")
-    attempt_acceptance()
-    phone.get_by_label("Sign in as Luis instead").check()
+    phone.goto(link)
+    phone.get_by_label("For another person, Luis").check()
     click_button(phone, "Accept invitation")
     expect(phone.get_by_role("banner")).to_contain_text("Luis (Farmer)")
 
 
-def test_revocation_of_an_own_device_says_what_ends_its_other_ranches(ranch, phone):
-    ranch.create_token()
-    ranch.sign_in(phone)
-    follow_link(phone, "More", "My devices")
-    phone.get_by_role("button", name="Revoke").first.click()
-    expect(phone.get_by_role("dialog")).to_contain_text("In any other ranch it stays signed in until")
-
-
-@pytest.mark.parametrize(("name", "ranch_count"), [("Luis", 1), ("Ana", 2)])
-def test_invitation_keeps_a_tabs_sign_in_only_for_the_same_name(backend, ranch, page, name, ranch_count):
+@pytest.mark.parametrize(("answer", "ranch_count"), [("For another person", 1), ("For me", 2)])
+def test_invitation_keeps_a_tabs_sign_in_only_for_the_same_person(backend, ranch, page, answer, ranch_count):
     ranch.sign_in(page, role="owner")
-    accept_invitation(ConsoleRanch(backend, page.request), page, name)
+    accept_invitation(ConsoleRanch(backend, page.request), page, "Ana", answer)
     assert len(list_persistent_ranches(ranch, page)) == ranch_count
 
 
@@ -47,13 +34,19 @@ def test_invitation_keeps_the_devices_ranch_beneath_a_tabs_sign_in(backend, ranc
     accept_invitation(first, page, "Luis")
     ranch.sign_in(page, role="owner")
     expect(page.get_by_role("banner")).to_contain_text("Ana (Owner)")
-    accept_invitation(second, page, "Luis")
+    accept_invitation(second, page, "Luis", "For me, Luis")
     assert list_persistent_ranches(ranch, page) == {first.id, second.id}
 
 
-def accept_invitation(ranch, page, name):
+def open_invitation(ranch, page, name, answer=None):
     page.goto(f"{ranch.console_url}#invitation={ranch.call_api('POST', '/invitations', name=name)['code']}")
+    if answer:
+        page.get_by_label(answer).check()
     click_button(page, "Accept invitation")
+
+
+def accept_invitation(ranch, page, name, answer=None):
+    open_invitation(ranch, page, name, answer)
     expect(page.get_by_role("banner")).to_contain_text(f"{name} (Farmer)")
 
 
@@ -97,10 +90,7 @@ def test_a_lost_acceptance_keeps_the_devices_first_ranch(backend, ranch, phone, 
     second = ConsoleRanch(backend, phone.request)
     accept_invitation(ranch, phone, "Luis")
     phone.route("**/invitation/accept*", drop_response, times=1 if next_step == "wait" else None)
-    phone.goto(
-        f"{ranch.console_url}#invitation={second.call_api('POST', '/invitations', name='Luis')['code']}"
-    )
-    click_button(phone, "Accept invitation")
+    open_invitation(second, phone, "Luis", "For me")
     if next_step != "wait":
         click_button(phone, "Stop")
         expect(phone.get_by_role("alert")).to_contain_text("may or may not have been saved")
@@ -110,6 +100,8 @@ def test_a_lost_acceptance_keeps_the_devices_first_ranch(backend, ranch, phone, 
         expect(phone.get_by_text("Accept again to finish it")).to_be_visible()
         click_button(phone, "Accept invitation")
     elif next_step == "other_link":
-        accept_invitation(second, phone, "Luis")
+        open_invitation(second, phone, "Luis")
+        phone.get_by_label("For me").check()
+        click_button(phone, "Accept invitation")
     expect(phone.get_by_role("banner")).to_contain_text("Luis (Farmer)")
     assert list_persistent_ranches(ranch, phone) == {ranch.id, second.id}

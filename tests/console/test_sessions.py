@@ -29,6 +29,21 @@ def test_signing_out_ends_the_session_of_open_and_of_unloaded_tabs(ranch, deskto
     unloaded_tab.go_back()
     for tab in (desktop, open_tab, unloaded_tab):
         expect(tab.get_by_label("Access token")).to_be_visible()
+        while tab.evaluate("sessionStorage.getItem('cuesta.ending-token')"):
+            tab.wait_for_timeout(50)
+    assert [person["devices"] for person in ranch.list_items("people")] == [[]] * 3
+
+
+def test_signing_out_without_a_connection_says_that_the_token_stays_valid(ranch, phone):
+    ranch.sign_in(phone)
+    follow_link(phone, "More")
+    phone.route("**/identity/sign-out*", lambda route: route.abort())
+    click_button(phone, "Sign out")
+    click_button(phone.get_by_role("dialog"), "Sign out")
+    phone.get_by_label("It stays valid until it is revoked").check()
+    check_screen(phone, "sign-out-offline")
+    click_button(phone.get_by_role("dialog"), "Sign out")
+    expect(phone.get_by_label("Access token")).to_be_visible()
 
 
 def test_revoked_link_is_explained_and_keeps_the_valid_session(ranch, phone):
@@ -90,7 +105,7 @@ def test_owner_invites_a_viewer_by_link_and_revokes_the_access(browser, ranch, p
         confirm_dialog(page, "Revoke")
         expect(guest.get_by_role("alert")).to_contain_text("revoked")
         guest.goto(link)
-        click_button(guest, "Accept invitation")
+        expect(guest.get_by_role("heading")).to_contain_text("You are invited")
         expect(guest.get_by_role("alert")).to_contain_text("not valid")
 
 
@@ -121,6 +136,8 @@ def test_person_switches_between_two_ranches_and_keeps_one_when_the_other_ends(b
         invitation = each.call_api("POST", "/invitations", name="Eva", role=role)
         page.goto(f"{ranch.console_url}#invitation={invitation['code']}")
         expect(page.get_by_label("Name of this device")).to_be_visible()
+        if role == "viewer":
+            page.get_by_label("For me, Eva").check()
         check_screen(page, "accept")
         click_button(page, "Accept invitation")
         expect(page.get_by_role("banner")).to_contain_text(expected)

@@ -11,6 +11,7 @@ from cuesta.node.workers.notifier import Notifier
 from cuesta.notifications.services import list_recipients
 from cuesta.schema.collars import CollarUpdate
 from cuesta.schema.notifications import DestinationRequest, Subscription
+from cuesta.schema.people import TokenRequest
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.storage.notifications import outbox
 from cuesta.storage.ranches.event_log import NewEvent, append_events
@@ -36,7 +37,7 @@ async def ranch(server):
     async with create_sample_ranch(server) as sample:
         yield sample
         for destination in await collect_items(sample.admin.notifications.list_destinations()):
-            await sample.admin.notifications.delete_destination(destination.id)
+            await sample.admin.notifications.delete_destination(destination.id, confirm_discard=True)
 
 
 async def put_destination(ranch, destination_id, url, **fields):
@@ -120,6 +121,19 @@ async def test_a_permanent_failure_is_shown_to_the_owner_and_told_to_the_others_
     assert not (await collect_items(ranch.admin.notifications.list_destinations()))[0].is_failing
 
 
+async def test_undelivered_alerts_are_discarded_only_if_that_is_confirmed(ranch, receiver):
+    receiver.refused_addresses = {"ana@example.com"}
+    notifications = ranch.admin.notifications
+    await put_destination(ranch, "office", receiver.email_url)
+    await report_escapes(ranch, count=2)
+    with expect_refusal(409, "undelivered_events"):
+        await notifications.delete_destination("office")
+    [destination] = await collect_items(notifications.list_destinations())
+    assert destination.undelivered_count == 2
+    await notifications.delete_destination("office", confirm_discard=True)
+    assert (await anext(ranch.admin.people.list_access_log())).details == {"discarded_count": 2}
+
+
 async def test_messages_shrink_until_each_receiver_accepts_them(ranch, receiver):
     receiver.max_email_size = 1500
     receiver.max_webhook_size = 1000
@@ -155,7 +169,8 @@ async def test_mentions_and_links_in_names_reach_a_chat_as_text(ranch, receiver)
 @pytest.mark.parametrize("column", ["revoked_at", "expires_at"])
 async def test_notifications_end_with_the_last_device_of_their_person(ranch, receiver, column):
     await put_destination(ranch, "ana-email", receiver.email_url)
-    await ranch.admin.revoke_token((await ranch.admin.create_token("Ana")).id)
+    [ana] = await collect_items(ranch.admin.people.list_people())
+    await ranch.admin.revoke_token((await ranch.admin.people.create_token(TokenRequest(person_id=ana.id))).id)
     await report_escapes(ranch, 0)
     async with ranch.database.write() as connection:
         await connection.execute(f"UPDATE tokens SET {column} = now() WHERE ranch_id = $1", ranch.id)
@@ -179,7 +194,11 @@ async def test_an_unassigned_destination_gets_no_details_after_someone_has_left(
         await connection.execute(f"UPDATE tokens SET {column} = now() WHERE name = 'Luis'")
     await report_escapes(ranch, 1)
     await send_messages(ranch, 2)
-    assert [receiver.join_texts().count(text) for text in ("NZ-0", "NZ-1", "Open the console")] == [1, 0, 1]
+    assert [receiver.join_texts().count(text) for text in ("NZ-0", "NZ-1", "gets no alerts until")] == [
+        1,
+        0,
+        1,
+    ]
     assert len(receiver.list_events(hook.webhook_secret)) == 2
 
     await ranch.admin.notifications.update_subscription("phone", Subscription(person_id=None))

@@ -5,8 +5,7 @@ Steps: Eva's phone has ranches A and B. On her laptop she accepts an invitation 
 devices accept`, and `--ranch` reaches both. She loses the phone, finds it with `cuesta devices list` and
 runs `cuesta devices revoke`.
 
-Expected, any of: the phone gets 401 in both ranches; the command fails; its output names a ranch; or the
-phone stays in `cuesta devices list`.
+Expected: the phone gets 401 in both ranches.
 Bug: "Revoked device ID.", the phone leaves the list, and it still reads ranch A. `cuesta devices accept`
 sends no Current-Token, so the laptop has one token for each ranch, and the command uses only the latest.
 The revoking device is signed in to both ranches.
@@ -18,7 +17,13 @@ import os
 import subprocess
 
 from tests.reproductions.support.clusters import EXECUTABLE
-from tests.reproductions.support.people import accept_invitation, call_api, create_invitation, get_read_status
+from tests.reproductions.support.people import (
+    accept_invitation,
+    call_api,
+    create_invitation,
+    get_read_status,
+    invite_member,
+)
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
@@ -48,7 +53,7 @@ def find_violations(cluster):
     codes = (
         [call_api(cluster, phone_token, "POST", "/v1/identity/invitations")["code"]]
         if IS_CONTROL
-        else [create_invitation(ranch, "Eva") for ranch in ranches]
+        else [invite_member(ranch, "Eva") for ranch in ranches]
     )
     for code in codes:
         run_command("devices", "accept", f"{cluster.url}/console/#invitation={code}")
@@ -56,11 +61,8 @@ def find_violations(cluster):
         run_command("herds", "list", "--ranch", ranch.ranch_id)
     result = run_command("devices", "revoke", list_lost_phones()[0]["id"], check=False)
     output = (result.stdout + result.stderr).strip()
-    is_disclosed = (
-        result.returncode or any(ranch.ranch_id in output for ranch in ranches) or list_lost_phones()
-    )
     statuses = [get_read_status(ranch, phone_token) for ranch in ranches]
-    if 200 in statuses and not is_disclosed:
+    if 200 in statuses:
         yield f"the command printed {output!r}, but the phone's reads of ranches A and B get {statuses}"
 
 

@@ -26,7 +26,7 @@ def find_violations(cluster):
     assert result.returncode == 0, result
     report_escapes(ranch, ranch.animals)
     assert wait_until(receiver.list_bodies, 30), "the webhook got no request"
-    if "continue: office" in result.stdout and get_destination(ranch)["is_withheld"]:
+    if "continue: office" in result.stdout + result.stderr and get_destination(ranch)["is_withheld"]:
         yield (
             f"the command printed {result.stdout!r}; "
             f"for the next escape the webhook got {receiver.list_bodies()[-1]}"

@@ -1,4 +1,4 @@
-"""SEC4: "The revocation reaches a further ranch when the browser accepts that person's invitation to it."
+"""SEC4: a device that its person has revoked has no ranch, whatever the revoking device accepts later.
 
 Steps: Ana's lost phone and her office computer have ranches A and B. Her new phone has A, and revokes the
 lost one. It then gets B by a link from the office computer's My devices, which is an invitation to A and
@@ -8,7 +8,13 @@ Bug: it still reads B.
 Control: the invitation is to B alone.
 """
 
-from tests.reproductions.support.people import accept_invitation, call_api, create_invitation, get_read_status
+from tests.reproductions.support.people import (
+    accept_invitation,
+    call_api,
+    create_invitation,
+    get_read_status,
+    invite_member,
+)
 from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations
 
@@ -18,12 +24,13 @@ def find_violations(cluster):
     tokens = {}
     for name, ranches in [("office", (first, second)), ("lost", (first, second)), ("new", (first,))]:
         for ranch in ranches:
-            tokens[name] = accept_invitation(cluster, create_invitation(ranch, "Ana"), name, tokens.get(name))
+            code = (create_invitation if name == "office" else invite_member)(ranch, "Ana")
+            tokens[name] = accept_invitation(cluster, code, name, tokens.get(name))
     devices = call_api(cluster, tokens["new"], "GET", "/v1/identity/devices")["items"]
     [device_id] = [device["id"] for device in devices if "lost" in device.values()]
     call_api(cluster, tokens["new"], "DELETE", f"/v1/identity/devices/{device_id}")
     code = (
-        create_invitation(second, "Ana")
+        invite_member(second, "Ana")
         if IS_CONTROL
         else call_api(cluster, tokens["office"], "POST", "/v1/identity/invitations")["code"]
     )

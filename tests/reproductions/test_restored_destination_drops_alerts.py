@@ -49,7 +49,7 @@ def find_violations(cluster):
         ranches[name].call_api("PATCH", "/destinations/alarm", {"person_id": None})
         ranches[name].call_api("DELETE", f"/people/{people[name]}")
     [old_token] = ranches["new_phone"].call_api("GET", "/tokens")["items"]
-    ranches["new_phone"].call_api("POST", "/tokens", {"name": "Ana", "role": "owner"})
+    ranches["new_phone"].call_api("POST", "/tokens", {"person_id": people["new_phone"]})
     ranches["new_phone"].call_api("DELETE", f"/tokens/{old_token['id']}")
     restore_backup(cluster, write_backup(cluster) if IS_CONTROL else backup_path)
     for ranch in ranches.values():

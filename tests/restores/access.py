@@ -8,6 +8,7 @@ from cuesta.storage.backups.backup import finish_archive_restore, restore_backup
 from cuesta.storage.errors import InvalidInputError, NotFoundError
 from cuesta.storage.notifications import destinations
 from cuesta.storage.people.access_changes import revoke_token, set_role
+from cuesta.storage.people.devices import sign_out
 from cuesta.storage.people.invitations import accept_invitation
 from cuesta.storage.people.tokens import NewToken, list_tokens, save_token
 from cuesta.storage.restore.restored_airtime import backdate_airtime_loss
@@ -44,6 +45,8 @@ class Installation:
                 await self.accept_code(choose(self.codes))
             case "revoke":
                 await self.revoke_token(choose(tokens))
+            case "sign out":
+                await self.sign_out(choose(self.codes))
             case "set role":
                 await self.set_role(choose(tokens), choose(["owner", "viewer"]))
             case "put":
@@ -62,7 +65,7 @@ class Installation:
 
     async def set_role(self, token, role):
         valid_ids = set(await self.list_valid_tokens())
-        await set_role(self.database, self.ranch_id, token.person_id, role, None, None)
+        await set_role(self.database, self.ranch_id, token.person_id, role)
         self._roles[token.person_id] = role
         if role != token.role:
             await self._record_change(token.person_id, role)
@@ -85,8 +88,12 @@ class Installation:
         return {token_id: roles.get(person_id, role) == role for token_id, person_id, role in rows}
 
     async def create_token(self, name, creator=None, is_invitation=False):
+        """An owner who has this name gets a further device."""
         self.codes.append(secret := f"secret {len(self.codes)}".encode())
         token = NewToken(self.ranch_id, name, "owner", None, secret, creator and creator.id)
+        for member in (await self.list_valid_tokens()).values():
+            if (member.name, member.role) == (name, "owner"):
+                token = token._replace(membership_id=member.membership_id)
         return await save_token(self.database, token, is_invitation=is_invitation)
 
     async def accept_code(self, code):
@@ -96,13 +103,20 @@ class Installation:
 
     async def list_valid_tokens(self):
         tokens = sorted(await list_tokens(self.database, self.ranch_id), key=lambda token: token.created_at)
-        return {token.id: token for token in tokens if token.status in ("active", "invited")}
+        return {token.id: token for token in tokens if token.grants_access}
 
     async def revoke_token(self, token):
         valid_ids = set(await self.list_valid_tokens())
         await revoke_token(self.database, self.ranch_id, token.id)
         self._revoked_ids.add(token.id)
         self._ended_ids |= valid_ids.difference(await self.list_valid_tokens())
+
+    async def sign_out(self, secret):
+        valid_ids = set(await self.list_valid_tokens())
+        await sign_out(self.database, secret, is_dry_run=False)
+        ended_ids = valid_ids.difference(await self.list_valid_tokens())
+        self._revoked_ids |= ended_ids
+        self._ended_ids |= ended_ids
 
     async def put_destination(self, name, **settings):
         change = destinations.DestinationChange(self.ranch_id, name, "administrator")

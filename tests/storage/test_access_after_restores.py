@@ -10,6 +10,7 @@ from cuesta.storage.maintenance.schema import MIGRATION_DIRECTORY
 from cuesta.storage.notifications import destinations
 from cuesta.storage.people.access_changes import revoke_token, set_role
 from cuesta.storage.people.access_log import list_entries
+from cuesta.storage.people.consequences import Actor
 from cuesta.storage.people.tokens import log_token_changes
 from cuesta.storage.restore.restored_destinations import (
     reinstate_destinations,
@@ -62,7 +63,7 @@ async def test_later_backup_ends_what_a_reinstated_token_has_created(installatio
     if is_demoted:
         await installation.set_role(ana, "viewer")
     else:
-        await revoke_token(database, installation.ranch_id, ana.id, caller_id=phone.id)
+        await revoke_token(database, installation.ranch_id, ana.id, Actor(phone.id))
     path = await installation.write_backup()
     await installation.drop_schemas()
     await restore_backup(database, earlier_path, replace=False, fleet_key=FLEET_KEY)
@@ -88,7 +89,7 @@ async def test_second_restore_keeps_the_later_role_and_url(installation, restore
     ana = await installation.create_token("Ana")
     await installation.put_destination("office")
     await installation.write_backup()
-    await set_role(database, installation.ranch_id, ana.person_id, "viewer", None, None)
+    await set_role(database, installation.ranch_id, ana.person_id, "viewer")
     change = destinations.DestinationChange(installation.ranch_id, "office", "administrator")
     await destinations.put_destination(database, change, destinations.Address("later", "", None), {}, True)
     await installation.write_backup()
@@ -158,11 +159,27 @@ async def test_upgrade_ends_the_access_that_a_restore_of_release_0_3_has_revived
     assert list(await installation.list_valid_tokens()) == [phone.id]
 
 
+@pytest.mark.parametrize("loses_database", [False, True])
+@pytest.mark.parametrize("is_removed", [False, True])
+async def test_a_member_without_a_device_is_restored_unless_removed(installation, loses_database, is_removed):
+    ana = await installation.create_token("Ana")
+    await installation.put_destination("office", person_id=ana.person_id)
+    await installation.sign_out(installation.codes[0])
+    path = await installation.write_backup()
+    [member] = (await installation.list_valid_tokens()).values()
+    if is_removed:
+        await installation.revoke_token(member)
+    await installation.restore_backup(path, loses_database)
+    assert list((await installation.list_destinations()).values()) == [not is_removed]
+
+
+@pytest.mark.parametrize("further_weights", [{}, {"sign out": 3}], ids=str)
 @pytest.mark.parametrize("seed", range(3))
-async def test_random_changes_of_access_between_repeated_restores(installation, seed):
+async def test_random_changes_of_access_between_repeated_restores(installation, seed, further_weights):
     stream = Random(seed)
     await installation.write_backup()
     for _ in range(80):
         await installation.perform_random_step(
-            stream, ACCESS_WEIGHTS | {"back up": 2, "restore file": 3, "restore archive": 0.5}
+            stream,
+            ACCESS_WEIGHTS | further_weights | {"back up": 2, "restore file": 3, "restore archive": 0.5},
         )

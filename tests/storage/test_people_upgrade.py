@@ -1,11 +1,11 @@
-"""The tokens, destinations and events of release 0.2.0 after the migration."""
+"""The tokens, destinations and events of earlier releases after the migration."""
 
 from cuesta.storage.cooperative.event_stream import EventFilter, list_events
-from cuesta.storage.maintenance.schema import NUMBERED_MIGRATION_IDS, apply_migrations
+from cuesta.storage.maintenance.schema import NUMBERED_MIGRATION_IDS, apply_migrations, list_migration_ids
 from cuesta.storage.maintenance.upgrade import migrate
 from cuesta.storage.notifications import outbox
 from cuesta.storage.notifications.destinations import list_destinations
-from cuesta.storage.people.tokens import find_tokens
+from cuesta.storage.people.tokens import find_tokens, list_tokens
 from tests.support.api import open_database
 
 RELEASED_ROWS = """
@@ -38,3 +38,58 @@ async def test_tokens_become_people_and_destinations_keep_their_undelivered_even
         assert "ranch_released" in records[0].event_types
         assert [lease.cursor for lease in await outbox.lease_recipients(database, ["north"], 9)] == [1, 1, 1]
         assert [event["sequence"] for event in await list_events(database, EventFilter(), 0, 9)] == [1, 2]
+
+
+# Dora's phone has both ranches. Marc's has accepted Luis's invitation. One Ana has a laptop in north alone.
+# Eva's new phone has revoked her lost one in north, which has added a device and invited a vet in south.
+ROWS_OF_RELEASE_0_4 = """
+    INSERT INTO ranches (ranch_id, name, time_zone, queue_limit, last_version, revision)
+    VALUES ('north', 'North', 'UTC', 100, 0, 1), ('south', 'South', 'UTC', 100, 0, 1);
+    INSERT INTO tokens (token_id, person_id, ranch_id, name, role, token_hash, invitation_hash, created_by)
+    SELECT md5(ranch_id || device)::uuid, md5(ranch_id || name)::uuid, ranch_id, name, 'owner',
+        CASE WHEN device <> 'open' THEN device::bytea END, device::bytea, md5(ranch_id || creator)::uuid
+    FROM (VALUES
+        ('north', 'Dora', 'dora', NULL), ('south', 'Dora', 'dora', NULL),
+        ('north', 'Marc', 'marc', NULL), ('south', 'Luis', 'marc', NULL),
+        ('north', 'Juan', 'first-juan', NULL), ('south', 'Juan', 'second-juan', NULL),
+        ('north', 'Ana', 'ana', NULL), ('south', 'Ana', 'ana', NULL), ('north', 'Ana', 'laptop', NULL),
+        ('north', 'Eva', 'new', NULL), ('south', 'Eva', 'lost', NULL),
+        ('south', 'Eva', 'finder', 'lost'), ('south', 'Vet', 'open', 'lost')
+    ) AS rows (ranch_id, name, device, creator);
+    UPDATE tokens SET revocation_requested_by = ARRAY[md5('northnew')::uuid] WHERE token_hash = 'lost';
+    INSERT INTO destinations (ranch_id, destination_id, url, service, language, event_types, person_id)
+    SELECT 'south', name, 'url', 'E-Mail', 'en', '{}', md5('south' || name)::uuid
+    FROM unnest(ARRAY['Dora', 'Eva']) AS name;
+"""
+
+
+async def create_release_0_4(database):
+    async with database.write(timeout_s=None) as connection:
+        migration_ids = [name for name in list_migration_ids() if name <= "0151_reinstated_tokens"]
+        await apply_migrations(connection, migration_ids)
+        await connection.execute(ROWS_OF_RELEASE_0_4)
+
+
+async def test_upgrade_merges_only_people_with_the_same_name_and_devices(database_url):
+    async with open_database(database_url) as database:
+        await create_release_0_4(database)
+        await migrate(database)
+        rows = await database.fetch(
+            "SELECT min(name) FROM tokens GROUP BY person_id HAVING count(DISTINCT ranch_id) > 1"
+        )
+        assert rows == [("Dora",)]
+        north, south = await find_tokens(database, b"marc")
+        assert north.device_id == south.device_id
+
+
+async def test_upgrade_completes_a_pending_revocation_and_keeps_the_membership(database_url):
+    async with open_database(database_url) as database:
+        await create_release_0_4(database)
+        await migrate(database)
+        records = [record for record in await list_tokens(database, "south") if record.name in ("Eva", "Vet")]
+        assert sorted(record.status for record in records) == ["revoked"] * 3 + ["signed_out"]
+        destinations = await list_destinations(database, "south", "", 9)
+        assert [(record.person_name, record.has_access) for record in destinations] == [
+            ("Dora", True),
+            ("Eva", True),
+        ]

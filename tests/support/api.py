@@ -249,9 +249,9 @@ async def create_sample_ranch(server):
             )
 
 
-async def accept_code(server, code, current_token=None, device_name="Phone"):
+async def accept_code(server, code, current_token=None, device_name="Phone", query=""):
     headers = {"Current-Token": current_token} if current_token else None
-    path = f"/v1/invitation/accept?device_name={device_name}"
+    path = f"/v1/invitation/accept?device_name={device_name}{query}"
     reply = await server.send_request("POST", path, token=code, headers=headers)
     assert reply.status == 200, reply.text
     return reply.json
@@ -262,6 +262,13 @@ async def join_by_invitation(server, ranch, role, current_token=None, name="Eva"
     path = "/v1/staff" if role in get_args(StaffRole) else f"/v1/ranches/{ranch.id}"
     invitation = await server.send_request("POST", f"{path}/invitations", {"name": name, "role": role})
     return await accept_code(server, invitation.json["code"], current_token)
+
+
+async def join_as_member(server, ranch, person_id, current_token=None, device_name="New phone"):
+    """Accept an invitation for a further device of a member of `ranch`. Return the created token."""
+    path = f"/v1/ranches/{ranch.id}/invitations"
+    invitation = await server.send_request("POST", path, {"person_id": person_id})
+    return await accept_code(server, invitation.json["code"], current_token, device_name)
 
 
 async def collect_items(iterator):

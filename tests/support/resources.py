@@ -40,7 +40,8 @@ async def create_resources(ranch, *, is_staff, is_released):
     await call_api("PUT", f"{ranch_path}/destinations/a", url=WEBHOOK_URL)
     for collection, geometry in FEATURES.items():
         await call_api("PUT", f"{ranch_path}/{collection}/a", name="A", geometry=geometry)
-    token, device = [await call_api("POST", f"{people_path}/tokens", name=ranch.id) for _ in range(2)]
+    token = await call_api("POST", f"{people_path}/tokens", name=ranch.id)
+    device = await call_api("POST", f"{people_path}/tokens", person_id=token["person_id"])
     if is_released:
         await call_api("POST", f"{ranch_path}/release")
     return {

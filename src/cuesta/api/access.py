@@ -61,6 +61,7 @@ async def authorize_request(request: Request) -> None:
     if token.encode() in AcceptedTokens(settings.admin_token, settings.admin_token_alternate, prefix=""):
         request.state.caller = _ADMINISTRATOR
         request.state.accesses = [_ADMINISTRATOR]
+        request.state.tokens = []
         return
     is_stored = token.startswith(TOKEN_PREFIX)
     records = _require_active(
@@ -69,9 +70,10 @@ async def authorize_request(request: Request) -> None:
     record = _select_record(records, request.path_params.get("ranch_id"))
     if record.last_used_at is None or datetime.now(UTC) - record.last_used_at > tokens.LAST_USE_RESOLUTION:
         context.tasks.start(tokens.record_use(context.database, record.id))
-    accesses = [_convert_record(each) for each in records]
+    accesses = list(map(_convert_record, records))
     request.state.caller = accesses[records.index(record)]
     request.state.accesses = accesses
+    request.state.tokens = records
     if request.method != "GET" and not request.scope["path"].startswith(_OWN_ACCOUNT_PATH):
         check_role(request.state.caller, "farmer")
 
@@ -127,6 +129,11 @@ async def _get_accesses(request: Request) -> list[Access]:
     return accesses
 
 
+async def _get_tokens(request: Request) -> list[tokens.TokenRecord]:
+    records: list[tokens.TokenRecord] = request.state.tokens
+    return records
+
+
 async def _get_staff_caller(request: Request) -> Access:
     return (await _get_accesses(request))[0]
 
@@ -137,6 +144,8 @@ Caller = Annotated[Access, Depends(_get_caller)]
 StaffCaller = Annotated[Access, Depends(_get_staff_caller)]
 # This lists every access of the token. The access to the cooperative comes first.
 Accesses = Annotated[list[Access], Depends(_get_accesses)]
+# These are the rows of `Accesses`. The administrator has none.
+OwnTokens = Annotated[list[tokens.TokenRecord], Depends(_get_tokens)]
 
 
 def _require_role(role: Role) -> list[params.Depends]:

@@ -4,9 +4,9 @@ import asyncio
 from dataclasses import replace
 from typing import Annotated, Any
 
-from fastapi import Depends
+from fastapi import Depends, Query
 
-from cuesta.api.access import MANAGER_ONLY, Caller, check_role, has_role
+from cuesta.api.access import MANAGER_ONLY, Caller, OwnTokens, check_role, has_role
 from cuesta.api.attempts import KeyedAttempt
 from cuesta.api.context import Context
 from cuesta.api.paging import Cursor, Limit, build_page
@@ -23,11 +23,22 @@ from cuesta.storage.notifications.destinations import Address, DestinationChange
 router = create_router("notifications", f"{RANCH_PATH}/destinations")
 
 
+async def _list_own_memberships(caller: Caller, own_tokens: OwnTokens) -> list[str] | None:
+    """Return the memberships whose destinations the caller may change, or None for all."""
+    return None if has_role(caller, "owner") else [record.membership_id for record in own_tokens]
+
+
+_MembershipIds = Annotated[list[str] | None, Depends(_list_own_memberships)]
+
+
 async def _describe_change(
-    caller: Caller, ranch_id: RanchId, destination_id: ResourceId, attempt: KeyedAttempt
+    caller: Caller,
+    membership_ids: _MembershipIds,
+    ranch_id: RanchId,
+    destination_id: ResourceId,
+    attempt: KeyedAttempt,
 ) -> DestinationChange:
-    only_person_id = None if has_role(caller, "owner") else caller.person_id
-    return DestinationChange(ranch_id, destination_id, caller.name, only_person_id, attempt)
+    return DestinationChange(ranch_id, destination_id, caller.name, membership_ids, attempt)
 
 
 _Change = Annotated[DestinationChange, Depends(_describe_change)]
@@ -36,14 +47,14 @@ _Change = Annotated[DestinationChange, Depends(_describe_change)]
 @router.get("")
 async def list_destinations(
     context: Context,
-    caller: Caller,
+    membership_ids: _MembershipIds,
     ranch_id: RanchId,
     cursor: Cursor = None,
     limit: Limit = DEFAULT_PAGE_SIZE,
 ) -> Page[Destination]:
     items = []
     for record in await destinations.list_destinations(context.database, ranch_id, cursor or "", limit + 1):
-        may_change = has_role(caller, "owner") or record.person_id == caller.person_id
+        may_change = membership_ids is None or record.membership_id in membership_ids
         items.append(Destination.model_validate(record if may_change else replace(record, recipients=[])))
     return build_page(items, limit, lambda item: item.id)
 
@@ -81,9 +92,13 @@ async def request_test_message(context: Context, change: _Change) -> Destination
 
 
 @router.delete("/{destination_id}", status_code=204)
-async def delete_destination(context: Context, change: _Change) -> None:
+async def delete_destination(
+    context: Context,
+    change: _Change,
+    confirm_discard: Annotated[bool, Query(description="Permits discarding undelivered events.")] = False,
+) -> None:
     """Remove one's own destination. An owner may remove any."""
-    await destinations.delete_destination(context.database, change)
+    await destinations.delete_destination(context.database, change, confirm_discard)
 
 
 def _get_settings(request: Subscription) -> dict[str, Any]:

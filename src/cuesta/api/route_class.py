@@ -117,8 +117,8 @@ class GuardedRoute(APIRoute):
             raise ProblemError(413, "too_large", f"the body exceeds the limit of {self.max_body_bytes} bytes")
 
 
-class InvitationRoute(GuardedRoute):
-    """Its caller need not have a token yet."""
+class SecretRoute(GuardedRoute):
+    """Its handler checks the bearer secret, which is an invitation's code or a token that can have ended."""
 
     max_body_bytes = 1024
     requires_token = False

@@ -35,6 +35,7 @@ COMMANDS: list[CommandEntry] = [
     # These commands call the public API.
     CommandEntry("init", "ranch.account:initialize_ranch", RANCH, "Create a ranch and log in to it."),
     CommandEntry("login", "ranch.account:log_in", RANCH, "Save a token for later commands."),
+    CommandEntry("logout", "people.devices:log_out", RANCH, "End the saved token."),
     CommandEntry("move", "ranch.move:move_animals", RANCH, "Move a herd to a new fence."),
     CommandEntry("plan", "ranch.plan:app", RANCH, "Show and change a herd's scheduled moves."),
     CommandEntry("herds", "ranch.herds:app", RANCH, "List, split, merge, rename and delete herds.", "list"),

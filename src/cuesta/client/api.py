@@ -9,9 +9,10 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Callable, Sequence
+from dataclasses import replace
 from typing import Self
 
-from cuesta.client.people import PeopleClient
+from cuesta.client.people import PeopleClient, change_access
 from cuesta.client.ranch import POLL_INTERVAL_S, RanchClient
 from cuesta.client.resource import Resource
 from cuesta.client.transport import Attempt, Request, RetryPolicy, Transport
@@ -22,7 +23,7 @@ from cuesta.schema.dawn import Dawn
 from cuesta.schema.forecasts import Forecast, ForecastRequest
 from cuesta.schema.gateways import Gateway, GatewayLoad, GatewayRequest
 from cuesta.schema.imports import CollarImportResult, CooperativeImportOptions
-from cuesta.schema.people import CreatedToken, Device, Identity, Invitation
+from cuesta.schema.people import AccessChange, CreatedToken, Device, Identity, Invitation, InvitationDetails
 from cuesta.schema.proof import PublicKeys
 from cuesta.schema.ranches import Node, Ranch
 
@@ -75,21 +76,40 @@ class CuestaClient:
     async def get_identity(self) -> Identity:
         return await (self._root / "identity").get(Identity)
 
-    def list_own_devices(self, revoked_by: list[str] | None = None) -> AsyncIterator[Device]:
-        """`revoked_by` selects the devices that one of those token ids has revoked in another ranch."""
-        return (self._root / "identity" / "devices").iterate(Page[Device], revoked_by=revoked_by)
+    def list_own_devices(self) -> AsyncIterator[Device]:
+        return (self._root / "identity" / "devices").iterate(Page[Device])
 
     async def invite_own_device(self) -> Invitation:
         return await (self._root / "identity" / "invitations").write("POST", None, Invitation)
 
-    async def revoke_own_device(self, device_id: str) -> None:
-        await (self._root / "identity" / "devices" / device_id).delete()
+    async def revoke_own_device(self, device_id: str, *, dry_run: bool = False) -> AccessChange:
+        return await change_access(self._root / "identity" / "devices" / device_id, "DELETE", dry_run=dry_run)
 
-    async def accept_invitation(self, device_name: str | None = None) -> CreatedToken:
-        """Exchange the invitation code, which this client has as its token, for a token."""
-        return await (self._root / "invitation" / "accept").write(
-            "POST", None, CreatedToken, device_name=device_name
+    async def sign_out(self, *, dry_run: bool = False) -> AccessChange:
+        return await change_access(self._root / "identity" / "sign-out", "POST", dry_run=dry_run)
+
+    async def get_invitation(self, current_token: str | None = None) -> InvitationDetails:
+        """Describe the invitation whose code this client has as its token."""
+        return await self._select_invitation(current_token).get(InvitationDetails)
+
+    async def accept_invitation(
+        self, device_name: str | None = None, current_token: str | None = None
+    ) -> CreatedToken:
+        """Exchange the invitation code, which this client has as its token, for a token.
+
+        `current_token` states that the invitation is for its person. The new token takes over its ranches.
+        """
+        return await (self._select_invitation(current_token) / "accept").write(
+            "POST",
+            None,
+            CreatedToken,
+            device_name=device_name,
+            confirm_same_person=bool(current_token) or None,
         )
+
+    def _select_invitation(self, current_token: str | None) -> Resource:
+        headers = {"Current-Token": current_token} if current_token else {}
+        return replace(self._root / "invitation", headers=headers)
 
     async def get_public_key(self) -> str:
         """Return the key that verifies the deployment's new proofs, in hexadecimal."""

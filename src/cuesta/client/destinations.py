@@ -23,5 +23,5 @@ class DestinationClient:
     async def request_test_message(self, destination_id: str) -> Destination:
         return await (self._root / destination_id / "test").write("POST", None, Destination)
 
-    async def delete_destination(self, destination_id: str) -> None:
-        await (self._root / destination_id).delete()
+    async def delete_destination(self, destination_id: str, *, confirm_discard: bool = False) -> None:
+        await (self._root / destination_id).delete(confirm_discard=confirm_discard or None)

@@ -4,8 +4,9 @@ from collections.abc import AsyncIterator
 
 from cuesta.client.resource import Resource
 from cuesta.client.transport import Request
-from cuesta.schema.base import Page
+from cuesta.schema.base import Page, RequestModel
 from cuesta.schema.people import (
+    AccessChange,
     AccessLogEntry,
     CreatedToken,
     Invitation,
@@ -15,6 +16,16 @@ from cuesta.schema.people import (
     StaffTokenRequest,
     TokenRequest,
 )
+
+
+async def change_access(
+    resource: Resource, method: str, body: RequestModel | None = None, **flags: bool
+) -> AccessChange:
+    """The result is empty, unless it is that of a dry run or has a danger."""
+    query = {name: "true" for name, is_set in flags.items() if is_set}
+    content = body.model_dump_json().encode() if body else None
+    response = await resource.transport.send_request(Request(method, resource.path, query, content))
+    return AccessChange.model_validate_json(response) if response else AccessChange()
 
 
 class PeopleClient:
@@ -31,17 +42,22 @@ class PeopleClient:
     async def create_invitation(self, request: TokenRequest | StaffTokenRequest) -> Invitation:
         return await (self._root / "invitations").write("POST", request, Invitation)
 
-    async def set_role(self, person_id: str, request: RoleRequest | StaffRoleRequest) -> None:
+    async def set_role(
+        self, person_id: str, request: RoleRequest | StaffRoleRequest, *, dry_run: bool = False
+    ) -> AccessChange:
+        return await change_access(self._root / "people" / person_id, "PATCH", request, dry_run=dry_run)
+
+    async def remove_person(
+        self, person_id: str, *, dry_run: bool = False, all_ranches: bool = False
+    ) -> AccessChange:
         person = self._root / "people" / person_id
-        await person.transport.send_request(
-            Request("PATCH", person.path, {}, request.model_dump_json().encode())
-        )
+        return await change_access(person, "DELETE", dry_run=dry_run, all_ranches=all_ranches)
 
-    async def remove_person(self, person_id: str) -> None:
-        await (self._root / "people" / person_id).delete()
-
-    async def revoke_token(self, token_id: str) -> None:
-        await (self._root / "tokens" / token_id).delete()
+    async def revoke_token(
+        self, token_id: str, *, dry_run: bool = False, all_ranches: bool = False
+    ) -> AccessChange:
+        token = self._root / "tokens" / token_id
+        return await change_access(token, "DELETE", dry_run=dry_run, all_ranches=all_ranches)
 
     def list_access_log(self) -> AsyncIterator[AccessLogEntry]:
         """Iterate from the newest entry. The staff's log includes those of all ranches."""

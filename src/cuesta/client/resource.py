@@ -20,6 +20,7 @@ class Resource:
     path: str
     # These parameters are added to the query of every write.
     write_query: Mapping[str, object] = field(default_factory=dict)
+    headers: Mapping[str, str] = field(default_factory=dict)  # These are added by `get` and `write`.
 
     def __truediv__(self, segment: str) -> "Resource":
         return self.select_child(segment)
@@ -34,7 +35,7 @@ class Resource:
         return await self.transport.send_request(Request("GET", self.path, _encode_query(query)))
 
     async def get(self, response_type: type[ResponseT], **query: object) -> ResponseT:
-        request = Request("GET", self.path, _encode_query(query), expects_json=True)
+        request = Request("GET", self.path, _encode_query(query), expects_json=True, headers=self.headers)
         # For a response with many fences, this is a quarter faster than `model_validate_json`.
         return response_type.model_validate(msgspec.json.decode(await self.transport.send_request(request)))
 
@@ -59,7 +60,14 @@ class Resource:
         # Unset fields are omitted because an explicit null geometry removes a fence.
         content = None if body is None else body.model_dump_json(exclude_unset=True).encode()
         query |= self.write_query
-        request = Request(method, self.path, _encode_query(query), content, idempotency_key=idempotency_key)
+        request = Request(
+            method,
+            self.path,
+            _encode_query(query),
+            content,
+            idempotency_key=idempotency_key,
+            headers=self.headers,
+        )
         return await self._send_write(request, response_type)
 
     async def upload(self, content: bytes, response_type: type[ResponseT], **query: object) -> ResponseT:
@@ -73,8 +81,8 @@ class Resource:
         )
         return AssessedResult.model_validate_json(content) if content else AssessedResult()
 
-    async def delete(self) -> None:
-        await self.transport.send_request(Request("DELETE", self.path))
+    async def delete(self, **query: object) -> None:
+        await self.transport.send_request(Request("DELETE", self.path, _encode_query(query)))
 
     async def _send_write(self, request: Request, response_type: type[ResponseT]) -> ResponseT:
         content = await self.transport.send_request(replace(request, response_type=response_type))

@@ -78,6 +78,7 @@ class Request:
     idempotency_key: str | None = None
     expects_json: bool = False  # The response to a write is JSON or 204 in any case.
     response_type: type[ResponseModel] | None = None  # A 2xx response of another type is not the API's.
+    headers: Mapping[str, str] = field(default_factory=dict, repr=False)
 
     @property
     def is_saving(self) -> bool:
@@ -292,6 +293,8 @@ class Transport:
         builder = builder.timeout(timedelta(seconds=timeout_s + upload_time_s))
         if request.query:
             builder = builder.query(request.query)
+        for name, value in request.headers.items():
+            builder = builder.header(name, value)
         if request.idempotency_key is not None:
             builder = builder.header("Idempotency-Key", request.idempotency_key)
             builder = builder.header("Attempt-Time", f"{time.time():.6f}")

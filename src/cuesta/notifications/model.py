@@ -24,4 +24,4 @@ class Notification(Struct, frozen=True, omit_defaults=True):
     ranch_name: str
     time_zone: str
     events: list[NotifiedEvent]  # A test notification has no events.
-    is_withheld: bool = False  # There are new events, but the recipient may not see them yet.
+    is_withheld: bool = False  # The recipient gets no events until its destination is assigned.

@@ -58,6 +58,7 @@ class Destination(ResponseModel):
     last_delivered_at: datetime | None
     failure_count: int = Field(description="Consecutive failed attempts. No event is dropped meanwhile.")
     is_failing: bool = Field(description="A recipient has failed for minutes, and needs attention.")
+    undelivered_count: int = Field(description="The events that a recipient has yet to get, up to 1,000.")
     recipients: list[Recipient] = Field(description="Empty for a caller who may not change the destination.")
     is_suspended: bool = Field(
         description="After a restore, events are held until the operator reinstates it."

@@ -19,6 +19,13 @@ def create_invitation(ranch, name, role="farmer", token=None):
     )["code"]
 
 
+def invite_member(ranch, name, token=None):
+    """Create an invitation for a further device of the only member with this name."""
+    [person] = [person for person in ranch.call_api("GET", "/people")["items"] if person["name"] == name]
+    path, body = f"/v1/ranches/{ranch.ranch_id}/invitations", {"person_id": person["id"]}
+    return call_api(ranch.cluster, token or ranch.cluster.admin_token, "POST", path, body)["code"]
+
+
 def accept_invitation(cluster, code, device_name, current_token=None):
     """Send the request of the console's invitation page, and return the new token."""
     headers = {"Current-Token": current_token} if current_token else {}

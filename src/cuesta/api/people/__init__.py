@@ -5,5 +5,5 @@ from fastapi import APIRouter
 from cuesta.api.people import account, members, staff
 
 router = APIRouter()
-for _router in (account.router, account.invitation_router, members.router, staff.router):
+for _router in (account.router, account.secret_router, members.router, staff.router):
     router.include_router(_router)

@@ -1,29 +1,48 @@
-"""Routes for the caller's own account: its ranches, its devices, and accepting an invitation."""
+"""Routes for the caller's own account: its ranches, its devices, signing out and accepting an invitation."""
 
 from typing import Annotated
 
-from fastapi import Header, Query, Request
+from fastapi import Header, Query, Request, Response
 
-from cuesta.api.access import TOKEN_PREFIX, Accesses, UnauthorizedError, hash_token, read_bearer_token
+from cuesta.api.access import (
+    TOKEN_PREFIX,
+    Accesses,
+    OwnTokens,
+    UnauthorizedError,
+    hash_token,
+    read_bearer_token,
+)
 from cuesta.api.attempts import IdempotencyKey
-from cuesta.api.context import Context
+from cuesta.api.context import ApiContext, Context
+from cuesta.api.operations import DryRun
+from cuesta.api.people.changes import CHANGE_ROUTE, Reply, select_change_body
 from cuesta.api.people.tokens import INVITATION_PREFIX, derive_secret, select_secret
 from cuesta.api.problems import ProblemError
-from cuesta.api.route_class import InvitationRoute, create_router
+from cuesta.api.route_class import SecretRoute, create_router
 from cuesta.schema.base import Name, Page, ResourceId
-from cuesta.schema.people import Access, CreatedToken, Device, Identity, Invitation, Token
+from cuesta.schema.people import (
+    AccessChange,
+    CreatedToken,
+    Device,
+    Identity,
+    Invitation,
+    InvitationDetails,
+    InvitedRole,
+    Token,
+)
 from cuesta.storage.people import devices, invitations, tokens
 
 router = create_router("people", prefix="/identity")
-invitation_router = create_router("people", prefix="", route_class=InvitationRoute)
+secret_router = create_router("people", prefix="", route_class=SecretRoute)
 
 _CurrentToken = Annotated[
-    str | None,
-    Header(alias="Current-Token", description="The device's token, whose ranches the new token takes over."),
+    str | None, Header(alias="Current-Token", description="The token with which the device is signed in.")
 ]
-_RevokedBy = Annotated[
-    list[ResourceId] | None,
-    Query(description="Token ids. Selects the devices that one of them has revoked in another ranch."),
+_SamePerson = Annotated[
+    bool, Query(description="The invitation is for the person of `Current-Token`, who keeps their ranches.")
+]
+_PersonChange = Annotated[
+    bool, Query(description="The invitation is for another person, so `Current-Token` is signed out.")
 ]
 
 
@@ -33,90 +52,125 @@ async def get_identity(accesses: Accesses) -> Identity:
 
 
 @router.get("/devices")
-async def list_own_devices(
-    context: Context, request: Request, accesses: Accesses, revoked_by: _RevokedBy = None
-) -> Page[Device]:
-    """List the caller's devices in the ranches of this one, in one page."""
-    items = []
+async def list_own_devices(context: Context, request: Request, own_tokens: OwnTokens) -> Page[Device]:
+    """List the caller's devices that have, or had, a ranch of this one, in one page."""
+    own_devices = await devices.list_devices(context.database, hash_token(read_bearer_token(request)))
+    return Page(items=[_convert_device(records, own_tokens) for records in own_devices], next_cursor=None)
+
+
+@router.delete("/devices/{token_id}", **CHANGE_ROUTE)
+async def revoke_own_device(
+    context: Context, request: Request, reply: Reply, token_id: ResourceId
+) -> AccessChange | None:
+    """Revoke one of the caller's devices in all of its ranches, by its id or that of one of its tokens."""
     token_hash = hash_token(read_bearer_token(request))
-    for records in await devices.list_devices(context.database, token_hash, revoked_by):
-        if valid_records := [record for record in records if record.status in ("active", "invited")]:
-            items.append(_convert_device(valid_records, accesses))
-    return Page(items=items, next_cursor=None)
-
-
-@router.delete("/devices/{token_id}", status_code=204)
-async def revoke_own_device(context: Context, request: Request, token_id: ResourceId) -> None:
-    """Revoke one of the caller's devices in every ranch of this one."""
-    await devices.revoke_device(context.database, hash_token(read_bearer_token(request)), token_id)
+    return reply.select_body(await devices.revoke_device(context.database, token_hash, token_id, reply.actor))
 
 
 @router.post("/invitations", status_code=201)
-async def invite_own_device(context: Context, accesses: Accesses, key: IdempotencyKey = None) -> Invitation:
+async def invite_own_device(
+    context: Context, own_tokens: OwnTokens, key: IdempotencyKey = None
+) -> Invitation:
     """Create an invitation that gives another device the ranches and roles of this one."""
-    if accesses[0].token_id is None:
+    if not own_tokens:
         raise ProblemError(403, "forbidden", "the administrator's token belongs to no person")
-    code = derive_secret(context.settings.signing_key, INVITATION_PREFIX, key, accesses[0].token_id)
-    for access in reversed(accesses):
-        token = tokens.NewToken(
-            access.ranch_id,
-            access.name,
-            access.role,
-            access.expires_at,
-            hash_token(code),
-            access.token_id,
-            creator_role=access.role,
-        )
-        record = await tokens.save_token(context.database, token, key, is_invitation=True)
+    code = derive_secret(context.settings.signing_key, INVITATION_PREFIX, key, own_tokens[0].id)
+    record = await devices.invite_device(context.database, own_tokens, hash_token(code), key)
     return Invitation(**dict(Token.model_validate(record)), code=code)
 
 
-@invitation_router.post("/invitation/accept")
+@secret_router.post("/identity/sign-out", **CHANGE_ROUTE)
+async def sign_out(
+    context: Context, request: Request, response: Response, dry_run: DryRun = False
+) -> AccessChange | None:
+    """End the caller's token. The person keeps their roles and notifications. A repetition succeeds."""
+    token_hash = hash_token(read_bearer_token(request))
+    if (consequences := await devices.sign_out(context.database, token_hash, dry_run)) is None:
+        raise UnauthorizedError("the token is unknown, or is the administrator's", is_unknown=True)
+    return select_change_body(response, consequences, dry_run)
+
+
+@secret_router.get("/invitation")
+async def get_invitation(
+    context: Context, request: Request, current_token: _CurrentToken = None
+) -> InvitationDetails:
+    """Describe the invitation whose code is the bearer token. It stays unused."""
+    state = await _find_invitation(context, read_bearer_token(request), current_token)
+    if not (invited := [record for record in state.invited if record.status == "invited"]):
+        raise _create_used_error()
+    return InvitationDetails(
+        name=invited[0].name,
+        roles=list(map(InvitedRole.model_validate, invited)),
+        current_name=state.current[0].name if state.current else None,
+        is_same_person=state.is_same_person,
+    )
+
+
+@secret_router.post("/invitation/accept")
 async def accept_invitation(
     context: Context,
     request: Request,
     device_name: Name | None = None,
-    confirm_person_change: bool = False,
-    same_name_only: bool = False,
+    confirm_same_person: _SamePerson = False,
+    confirm_person_change: _PersonChange = False,
     current_token: _CurrentToken = None,
     key: IdempotencyKey = None,
 ) -> CreatedToken:
     """Exchange an invitation's code, sent as the bearer token, for a token."""
     code = read_bearer_token(request)
-    statuses = {
-        each.status for each in await invitations.find_invitations(context.database, hash_token(code))
-    }
-    if statuses <= {"revoked"}:
-        raise UnauthorizedError("the invitation is unknown or revoked")
-    if statuses <= {"revoked", "expired"}:
-        raise UnauthorizedError("the invitation has expired", "invitation_expired")
+    await _find_invitation(context, code, None)
+    if confirm_same_person and confirm_person_change:
+        raise ProblemError(422, "invalid_request", "confirm_same_person excludes confirm_person_change")
     # The code and the key suffice to request this secret again, so it need not depend on the signing key.
     secret = derive_secret(code.encode(), TOKEN_PREFIX, key)
     secret = await select_secret(
         context, secret, derive_secret(context.settings.signing_key, TOKEN_PREFIX, key, code)
     )
-    current_token_hash = hash_token(current_token) if current_token else None
     record = await invitations.accept_invitation(
         context.database,
         hash_token(code),
         hash_token(secret),
         device_name,
-        current_token_hash,
-        confirm_person_change=confirm_person_change,
-        same_name_only=same_name_only,
+        hash_token(current_token) if current_token else None,
+        "same_person" if confirm_same_person else "other_person" if confirm_person_change else None,
     )
     if record is None:
-        raise UnauthorizedError("the invitation has already been used", "invitation_used")
+        raise _create_used_error()
     return CreatedToken(**dict(Token.model_validate(record)), token=secret)
 
 
-def _convert_device(records: list[tokens.TokenRecord], accesses: list[Access]) -> Device:
+async def _find_invitation(
+    context: ApiContext, code: str, current_token: str | None
+) -> invitations.InvitationState:
+    current_hash = hash_token(current_token) if current_token else None
+    state = await invitations.find_invitation(context.database, hash_token(code), current_hash)
+    statuses = {record.status for record in state.invited}
+    if statuses <= {"revoked"}:
+        raise UnauthorizedError("the invitation is unknown or revoked")
+    if statuses <= {"revoked", "expired"}:
+        raise UnauthorizedError("the invitation has expired", "invitation_expired")
+    return state
+
+
+def _create_used_error() -> UnauthorizedError:
+    return UnauthorizedError("the invitation has already been used", "invitation_used")
+
+
+def _convert_device(records: list[tokens.TokenRecord], own_tokens: list[tokens.TokenRecord]) -> Device:
+    """An owner can add a device for any member, so the response names no ranch that the caller lacks."""
     first = records[0]
+    own_ranch_ids = {record.ranch_id for record in own_tokens}
+    shared = [record for record in records if record.ranch_id in own_ranch_ids]
     return Device(
-        id=first.id,
+        id=first.device_id,
         device_name=records[-1].device_name or first.device_name,
         status="active" if first.status == "active" else "invited",
-        is_current=any(access.token_id == first.id for access in accesses),
+        is_current=first.device_id == own_tokens[0].device_id,
         created_at=first.created_at,
         last_used_at=max(filter(None, (record.last_used_at for record in records)), default=None),
+        ranch_names=[record.ranch_name for record in shared if record.ranch_name],
+        has_other_ranches=len(shared) < len(records),
+        revoked_elsewhere_at=max(
+            filter(None, (record.revoked_elsewhere_at for record in records)), default=None
+        ),
     )

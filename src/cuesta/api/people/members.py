@@ -5,9 +5,11 @@ from cuesta.api.attempts import IdempotencyKey, KeyedAttempt
 from cuesta.api.context import Context
 from cuesta.api.paging import Cursor, Limit, build_page
 from cuesta.api.people import tokens
+from cuesta.api.people.changes import CHANGE_ROUTE, AllRanches, Reply
 from cuesta.api.route_class import create_router
 from cuesta.schema.base import DEFAULT_PAGE_SIZE, Page, RanchId, ResourceId
 from cuesta.schema.people import (
+    AccessChange,
     AccessLogEntry,
     CreatedToken,
     Invitation,
@@ -48,10 +50,16 @@ async def list_tokens(
     return build_page([Token.model_validate(record) for record in records], limit, lambda token: token.id)
 
 
-@router.delete("/tokens/{token_id}", status_code=204, dependencies=OWNER_ONLY)
-async def revoke_token(context: Context, caller: Caller, ranch_id: RanchId, token_id: ResourceId) -> None:
+@router.delete("/tokens/{token_id}", dependencies=OWNER_ONLY, **CHANGE_ROUTE)
+async def revoke_token(
+    context: Context, reply: Reply, ranch_id: RanchId, token_id: ResourceId, all_ranches: AllRanches
+) -> AccessChange | None:
     """Revoke a token, with the tokens and open invitations that it created and the devices it signed in."""
-    await access_changes.revoke_token(context.database, ranch_id, token_id, caller.token_id)
+    return reply.select_body(
+        await access_changes.revoke_token(
+            context.database, ranch_id, token_id, reply.actor, all_ranches=all_ranches
+        )
+    )
 
 
 @router.get("/people", dependencies=OWNER_ONLY)
@@ -60,24 +68,32 @@ async def list_people(context: Context, ranch_id: RanchId) -> Page[Person]:
     return await tokens.list_people(context, ranch_id)
 
 
-@router.patch("/people/{person_id}", status_code=204, dependencies=OWNER_ONLY)
+@router.patch("/people/{person_id}", dependencies=OWNER_ONLY, **CHANGE_ROUTE)
 async def set_role(
     context: Context,
-    caller: Caller,
+    reply: Reply,
     ranch_id: RanchId,
     person_id: ResourceId,
     request: RoleRequest,
     attempt: KeyedAttempt,
-) -> None:
-    await access_changes.set_role(
-        context.database, ranch_id, person_id, request.role, caller.token_id, attempt
+) -> AccessChange | None:
+    return reply.select_body(
+        await access_changes.set_role(
+            context.database, ranch_id, person_id, request.role, reply.actor, attempt
+        )
     )
 
 
-@router.delete("/people/{person_id}", status_code=204, dependencies=OWNER_ONLY)
-async def remove_person(context: Context, caller: Caller, ranch_id: RanchId, person_id: ResourceId) -> None:
+@router.delete("/people/{person_id}", dependencies=OWNER_ONLY, **CHANGE_ROUTE)
+async def remove_person(
+    context: Context, reply: Reply, ranch_id: RanchId, person_id: ResourceId, all_ranches: AllRanches
+) -> AccessChange | None:
     """Revoke all of a person's tokens for this ranch, which also ends their notifications."""
-    await access_changes.remove_person(context.database, ranch_id, person_id, caller.token_id)
+    return reply.select_body(
+        await access_changes.remove_person(
+            context.database, ranch_id, person_id, reply.actor, all_ranches=all_ranches
+        )
+    )
 
 
 @router.get("/access-log", dependencies=OWNER_ONLY)

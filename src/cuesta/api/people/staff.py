@@ -5,9 +5,11 @@ from cuesta.api.attempts import IdempotencyKey, KeyedAttempt
 from cuesta.api.context import Context
 from cuesta.api.paging import Cursor, Limit
 from cuesta.api.people import tokens
+from cuesta.api.people.changes import CHANGE_ROUTE, AllRanches, Reply
 from cuesta.api.route_class import create_router
 from cuesta.schema.base import DEFAULT_PAGE_SIZE, Page, ResourceId
 from cuesta.schema.people import (
+    AccessChange,
     AccessLogEntry,
     CreatedToken,
     Invitation,
@@ -35,9 +37,15 @@ async def create_staff_invitation(
     return await tokens.create_invitation(context, caller, None, request, key)
 
 
-@router.delete("/staff/tokens/{token_id}", status_code=204, dependencies=MANAGER_ONLY)
-async def revoke_staff_token(context: Context, caller: Caller, token_id: ResourceId) -> None:
-    await access_changes.revoke_token(context.database, None, token_id, caller.token_id)
+@router.delete("/staff/tokens/{token_id}", dependencies=MANAGER_ONLY, **CHANGE_ROUTE)
+async def revoke_staff_token(
+    context: Context, reply: Reply, token_id: ResourceId, all_ranches: AllRanches
+) -> AccessChange | None:
+    return reply.select_body(
+        await access_changes.revoke_token(
+            context.database, None, token_id, reply.actor, all_ranches=all_ranches
+        )
+    )
 
 
 @router.get("/staff/people", dependencies=MANAGER_ONLY)
@@ -45,16 +53,24 @@ async def list_staff(context: Context) -> Page[Person]:
     return await tokens.list_people(context, None)
 
 
-@router.patch("/staff/people/{person_id}", status_code=204, dependencies=MANAGER_ONLY)
+@router.patch("/staff/people/{person_id}", dependencies=MANAGER_ONLY, **CHANGE_ROUTE)
 async def set_staff_role(
-    context: Context, caller: Caller, person_id: ResourceId, request: StaffRoleRequest, attempt: KeyedAttempt
-) -> None:
-    await access_changes.set_role(context.database, None, person_id, request.role, caller.token_id, attempt)
+    context: Context, reply: Reply, person_id: ResourceId, request: StaffRoleRequest, attempt: KeyedAttempt
+) -> AccessChange | None:
+    return reply.select_body(
+        await access_changes.set_role(context.database, None, person_id, request.role, reply.actor, attempt)
+    )
 
 
-@router.delete("/staff/people/{person_id}", status_code=204, dependencies=MANAGER_ONLY)
-async def remove_staff_member(context: Context, caller: Caller, person_id: ResourceId) -> None:
-    await access_changes.remove_person(context.database, None, person_id, caller.token_id)
+@router.delete("/staff/people/{person_id}", dependencies=MANAGER_ONLY, **CHANGE_ROUTE)
+async def remove_staff_member(
+    context: Context, reply: Reply, person_id: ResourceId, all_ranches: AllRanches
+) -> AccessChange | None:
+    return reply.select_body(
+        await access_changes.remove_person(
+            context.database, None, person_id, reply.actor, all_ranches=all_ranches
+        )
+    )
 
 
 @router.get("/access-log", dependencies=MANAGER_ONLY)

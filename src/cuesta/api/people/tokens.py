@@ -46,14 +46,11 @@ async def create_invitation(
 
 async def list_people(context: ApiContext, ranch_id: str | None) -> Page[Person]:
     records = await tokens.list_tokens(context.database, ranch_id)
-    devices_by_person = defaultdict(list)
+    records_by_membership = defaultdict(list)
     for record in sorted(records, key=lambda record: (record.name.casefold(), record.created_at)):
-        if record.status in ("active", "invited"):
-            devices_by_person[record.person_id].append(Token.model_validate(record))
-    people = [
-        Person(id=person_id, name=devices[0].name, role=devices[0].role, devices=devices)
-        for person_id, devices in devices_by_person.items()
-    ]
+        if record.grants_access:
+            records_by_membership[record.membership_id].append(record)
+    people = list(map(_convert_member, records_by_membership.values()))
     return Page(items=people, next_cursor=None)
 
 
@@ -61,7 +58,7 @@ async def list_log_entries(
     context: ApiContext, ranch_id: str | None, cursor: str | None, limit: int
 ) -> Page[AccessLogEntry]:
     entries = await access_log.list_entries(context.database, ranch_id, cursor, limit + 1)
-    return build_page([AccessLogEntry.model_validate(each) for each in entries], limit, lambda each: each.id)
+    return build_page(list(map(AccessLogEntry.model_validate, entries)), limit, lambda entry: entry.id)
 
 
 def derive_secret(root_key: bytes, prefix: str, idempotency_key: str | None, *inputs: str | None) -> str:
@@ -79,28 +76,39 @@ async def select_secret(context: ApiContext, secret: str, former_secret: str) ->
     )
 
 
+def _convert_member(records: list[tokens.TokenRecord]) -> Person:
+    devices = [Token.model_validate(record) for record in records if record.status != "signed_out"]
+    first = Token.model_validate(records[0])
+    return Person(id=first.person_id, name=first.name, role=first.role, devices=devices)
+
+
 async def _save_token(
     context: ApiContext, caller: Access, ranch_id: str | None, request: _Request, key: str | None, prefix: str
 ) -> tuple[Token, str]:
     derive_from_body = partial(
         derive_secret, context.settings.signing_key, prefix, key, caller.token_id, ranch_id
     )
-    secret = derive_from_body(request.model_dump_json())
-    if request.device_name is None:
+    secret = derive_from_body(request.model_dump_json(exclude=None if request.person_id else {"person_id"}))
+    if request.device_name is None and request.person_id is None:
         values = request.model_dump(mode="json")
         former_body = to_json({name: values[name] for name in _FIELDS_OF_RELEASE_0_2}).decode()
         secret = await select_secret(context, secret, derive_from_body(former_body))
-    # An owner cannot extend their own access by creating a token.
-    expires_at = min(filter(None, (request.expires_at, caller.expires_at)), default=None)
     token = tokens.NewToken(
         ranch_id,
-        request.name,
+        request.name or "",
         request.role,
-        expires_at,
+        request.expires_at,
         hash_token(secret),
         caller.token_id,
         request.device_name,
         caller.role,
     )
+    if request.person_id:
+        member = await tokens.get_member(context.database, ranch_id, request.person_id)
+        token = token._replace(name=member.name, role=member.role, membership_id=member.membership_id)
+        if "expires_at" not in request.model_fields_set and member.grants_access:
+            token = token._replace(expires_at=member.expires_at)
+    # An owner cannot extend their own access by creating a token.
+    token = token._replace(expires_at=min(filter(None, (token.expires_at, caller.expires_at)), default=None))
     record = await tokens.save_token(context.database, token, key, is_invitation=prefix == INVITATION_PREFIX)
     return Token.model_validate(record), secret

@@ -102,7 +102,16 @@ def save_login(login: Login) -> None:
         others = [each for each in others if (each.token, each.ranch_id) != (login.token, login.ranch_id)]
     else:
         others = [each for each in others if not each.is_covered_by(login)]
-    logins = [login, *others]
+    _write_logins([login, *others])
+
+
+def remove_logins(token: str) -> None:
+    logins = load_logins()
+    if any(login.token == token for login in logins):
+        _write_logins([login for login in logins if login.token != token])
+
+
+def _write_logins(logins: list[Login]) -> None:
     path = get_logins_path()
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     # A temporary file has mode 0600, and the rename cannot leave a partial file.

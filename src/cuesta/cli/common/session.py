@@ -52,6 +52,8 @@ _HINTS = {
     "key_change": "Pass --confirm-key-change if the collar holds that key.",
     "plans_differ": "Pass --copy-plan-from with one of those herds.",
     "transit_crosses_hazard": "Pass --confirm-hazard-crossing if the herd is to cross it.",
+    "undelivered_events": "Correct the address with `cuesta notifications add --replace`, "
+    "or pass --confirm-discard.",
     "scheduled_move_conflict": "Pass --scheduled-moves cancel or --scheduled-moves keep.",
 }
 

@@ -29,7 +29,7 @@ from cuesta.storage.restore.restored_tokens import (
     revoke_suspended_tokens,
 )
 
-_TOKEN_COLUMNS = ["Suspended token", "Ranch", "Name", "Role"]
+_TOKEN_COLUMNS = ["Suspended token", "Ranch", "Name", "Role", "Device"]
 _DESTINATION_COLUMNS = ["Suspended destination", "Service"]
 
 
@@ -169,6 +169,7 @@ def _review_destinations(database_url: str) -> bool:
         print("No destination is suspended.")
         return True
     print("These destinations get no alerts, because they may have been removed after the backup.")
+    print("A reinstated one gets the alerts that it has missed. Ending one discards them.")
     if (valid_ids := _select_valid_ids(_DESTINATION_COLUMNS, destinations)) is None:
         return False
 

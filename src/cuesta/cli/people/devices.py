@@ -3,6 +3,7 @@
 import asyncio
 import socket
 from contextlib import suppress
+from functools import partial
 from http import HTTPStatus
 from typing import Annotated
 
@@ -10,14 +11,15 @@ import typer
 from msgspec.structs import replace
 
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
-from cuesta.cli.common.logins import Login, find_login, load_logins, save_login
+from cuesta.cli.common.logins import Login, find_login, load_logins, remove_logins, save_login
 from cuesta.cli.common.output import print_warning
 from cuesta.cli.common.session import Columns, Session, api_command
-from cuesta.cli.people.common import DeviceOption, print_invitation
+from cuesta.cli.common.warnings import has_terminal
+from cuesta.cli.people.common import DeviceOption, apply_access_change, describe_status, print_invitation
 from cuesta.cli.ranch.account import log_in
 from cuesta.client.api import CuestaClient
 from cuesta.client.transport import ApiError, ClientError, InvalidArgumentError, RetryPolicy, UnavailableError
-from cuesta.schema.people import CreatedToken, Device, Identity
+from cuesta.schema.people import CreatedToken, Device
 
 app = typer.Typer()
 
@@ -25,7 +27,8 @@ _LOGIN_CHECK_RETRY = RetryPolicy(timeout_s=0, attempt_timeout_s=5)
 _COLUMNS: Columns[Device] = {
     "Id": lambda device: device.id,
     "Device": lambda device: device.device_name,
-    "Status": lambda device: "this device" if device.is_current else device.status,
+    "Status": lambda device: "this device" if device.is_current else describe_status(device),
+    "Ranches": lambda device: ", ".join(device.ranch_names + ["others"] * device.has_other_ranches),
     "Added": lambda device: device.created_at,
     "Last used": lambda device: device.last_used_at,
 }
@@ -47,7 +50,15 @@ async def invite_device(session: Session) -> None:
 
 @app.command("accept")
 def accept_invitation(
-    link: Annotated[str, typer.Argument(help="An invitation's link.")], device_name: DeviceOption = None
+    link: Annotated[str, typer.Argument(help="An invitation's link.")],
+    device_name: DeviceOption = None,
+    is_same_person: Annotated[
+        bool | None,
+        typer.Option(
+            "--same-person/--other-person",
+            help="Whether it is for the person who is logged in. By default a terminal is asked.",
+        ),
+    ] = None,
 ) -> None:
     """Accept an invitation on this machine, and log in with it."""
     url, _, code = link.partition("/console/#invitation=")
@@ -55,20 +66,26 @@ def accept_invitation(
         raise CommandError("LINK must have the form https://HOST/console/#invitation=CODE")
 
     default_login = find_login(None)
+    # A saved token never goes to another server.
+    saved_token = next((login.token for login in load_logins() if _has_url(login, url)), None)
 
-    async def exchange_code() -> CreatedToken:
+    async def exchange_code() -> tuple[CreatedToken, str | None]:
         async with CuestaClient(url, code) as client:
-            return await client.accept_invitation(device_name or socket.gethostname())
+            current_token = await _select_current_token(client, saved_token, is_same_person)
+            name = device_name or socket.gethostname()
+            return await client.accept_invitation(name, current_token), current_token
 
     try:
-        token = asyncio.run(exchange_code())
+        token, replaced_token = asyncio.run(exchange_code())
     except UnavailableError as error:
-        message = f"the API is unavailable ({error}). The invitation may have been used."
-        raise CommandError(message, EXIT_FAILURE) from None
+        outcome = " The invitation may have been used." if error.attempt.request.is_saving else ""
+        raise CommandError(f"the API is unavailable ({error}).{outcome}", EXIT_FAILURE) from None
     except (ApiError, InvalidArgumentError) as error:
         raise CommandError(str(error)) from None
     # The invitation is now used up, so the token must survive a failure of the further requests.
     save_login(Login(token.token, [url], ranch_id=token.ranch_id, is_observer=token.role == "observer"))
+    if replaced_token:
+        remove_logins(replaced_token)
     try:
         log_in(
             as_json=False,
@@ -86,13 +103,43 @@ def accept_invitation(
             _keep_default_ranch(default_login, load_logins()[0])
 
 
+def _has_url(login: Login, url: str) -> bool:
+    try:
+        return url in (saved_url.rstrip("/") for saved_url in login.resolve_urls())
+    except CommandError:  # Its local cluster is stopped.
+        return False
+
+
+async def _select_current_token(
+    client: CuestaClient, saved_token: str | None, is_same_person: bool | None
+) -> str | None:
+    """Return `saved_token` if the invitation is to join its person. Otherwise it becomes a further login."""
+    if is_same_person is False or (saved_token is None and not is_same_person):
+        return None
+    details = await client.get_invitation(saved_token)
+    if details.current_name is None:
+        if is_same_person:
+            raise CommandError("--same-person requires a person's valid login for the link's server")
+        return None
+    if is_same_person or details.is_same_person:
+        return saved_token
+    roles = " and ".join(f"{role.role} of {role.ranch_name or 'the staff'}" for role in details.roles)
+    text = f"invitation is for {details.name}, {roles}, and you are logged in as {details.current_name}"
+    if has_terminal():
+        return saved_token if typer.confirm(f"The {text}. Is that the same person?", default=None) else None
+    print_warning(f"the {text}; without --same-person, they are two people with a login each")
+    return None
+
+
 def _keep_default_ranch(former: Login, accepted: Login) -> None:
     """A script without --ranch must not start to act on another ranch because of an invitation."""
     if former.ranch_id in (None, accepted.ranch_id) or accepted.ranch_id is None:
         return
     if accepted.is_valid_for(former.ranch_id):
         other_ids = [
-            each for each in (accepted.ranch_id, *accepted.other_ranch_ids) if each != former.ranch_id
+            ranch_id
+            for ranch_id in (accepted.ranch_id, *accepted.other_ranch_ids)
+            if ranch_id != former.ranch_id
         ]
         save_login(replace(accepted, ranch_id=former.ranch_id, other_ranch_ids=other_ids))
     elif (former.shares_server(accepted) or former.shares_deployment(accepted)) and asyncio.run(
@@ -123,57 +170,39 @@ async def _may_have_access(login: Login) -> bool:
 @app.command("revoke")
 @api_command
 async def revoke_device(session: Session, device_id: str) -> None:
-    """Revoke one of your devices in all the ranches of this one."""
-    logins = [each for each in load_logins() if each.shares_deployment(session.login)]
-    if session.login not in logins:
-        logins = []
-    revoker, identity = session.login, await session.client.get_identity()
+    """Revoke one of your devices in all of its ranches."""
     try:
-        await session.client.revoke_own_device(device_id)
+        warnings = await apply_access_change(partial(session.client.revoke_own_device, device_id))
     except ApiError as error:
-        # A device has another id in each ranch.
-        own_logins = [each for each in logins if each.shares_person(revoker) and each.token != revoker.token]
-        if error.problem.code != "not_found" or not (found := await _try_revocation(own_logins, device_id)):
+        if error.problem.code != "not_found" or not (login := await _find_owning_login(session, device_id)):
             raise
-        revoker, identity = found
-        session.saved_requests.append(error.attempt.request)
-    identities = [identity]
-    for login in logins:
-        if login.token != revoker.token:
-            identities += await _repeat_revocations(login, identity)
-    scopes = {
-        f"ranch {access.ranch_id}" if access.ranch_id else "the staff"
-        for each in identities
-        for access in (each, *each.ranches)
-    }
-    summary = (
-        f"Revoked device {device_id} in {' and '.join(sorted(scopes))}. "
-        "If it has access to another ranch, ask an owner of that ranch to revoke it there."
-    )
-    session.print_result({"revoked": device_id}, summary)
+        async with CuestaClient(login.resolve_urls(), login.token) as client:
+            warnings = await apply_access_change(partial(client.revoke_own_device, device_id))
+    summary = f"Revoked device {device_id} in all of its ranches."
+    session.print_result({"revoked": device_id, "warnings": warnings}, summary)
 
 
-async def _try_revocation(logins: list[Login], device_id: str) -> tuple[Login, Identity] | None:
-    """Revoke the device with the first of `logins` that has it. Return that login and its identity."""
-    for login in logins:
+async def _find_owning_login(session: Session, device_id: str) -> Login | None:
+    """Return another saved login of this deployment that can revoke the device."""
+    logins = load_logins()
+    for login in filter(session.login.shares_deployment, logins if session.login in logins else []):
         async with CuestaClient(login.resolve_urls(), login.token) as client:
             with suppress(ApiError):
-                identity = await client.get_identity()
-                await client.revoke_own_device(device_id)
-                return login, identity
+                await client.revoke_own_device(device_id, dry_run=True)
+                return login
     return None
 
 
-async def _repeat_revocations(login: Login, revoker: Identity) -> list[Identity]:
-    """Revoke with `login` what `revoker` has revoked. Return its identity, unless its access has ended."""
-    token_ids = [access.token_id for access in (revoker, *revoker.ranches) if access.token_id]
-    async with CuestaClient(login.resolve_urls(), login.token) as client:
-        try:
-            identity = await client.get_identity()
-        except ApiError as error:
-            if error.problem.status == HTTPStatus.UNAUTHORIZED:
-                return []
+@api_command
+async def log_out(session: Session) -> None:
+    """End this login's token, wherever else it is in use. You keep your roles and notifications."""
+    warnings = []
+    try:
+        warnings = await apply_access_change(session.client.sign_out)
+        summary = "Logged out. The token has ended."
+    except ApiError as error:
+        if error.problem.code != "unauthorized" or session.login not in load_logins():
             raise
-        async for device in client.list_own_devices(token_ids):
-            await client.revoke_own_device(device.id)
-    return [identity]
+        summary = f"Removed the saved login, but ended no token: {error.problem.detail}."
+    remove_logins(session.login.token)
+    session.print_result({"warnings": warnings}, summary)

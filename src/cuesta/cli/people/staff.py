@@ -6,15 +6,24 @@ import typer
 
 from cuesta.cli.common.session import Session, api_command
 from cuesta.cli.people import common
-from cuesta.cli.people.common import DaysOption, DeviceOption, LimitOption, NameArgument, PersonArgument
+from cuesta.cli.people.common import (
+    AllRanchesOption,
+    DaysOption,
+    DeviceOption,
+    ExistingOption,
+    LimitOption,
+    NameArgument,
+    PersonArgument,
+)
 from cuesta.schema.people import StaffRole, StaffRoleRequest, StaffTokenRequest
 
 app = typer.Typer()
 
 _RoleOption = Annotated[
-    StaffRole,
+    StaffRole | None,
     typer.Option(
-        help="An observer reads all ranches, an operator also edits, and a manager also adds people."
+        help="An observer reads all ranches, an operator also edits, and a manager also adds people.",
+        show_default="operator",
     ),
 ]
 
@@ -22,11 +31,16 @@ _RoleOption = Annotated[
 @app.command("invite")
 @api_command
 async def create_invitation(
-    session: Session, name: NameArgument, role: _RoleOption = "operator", day_count: DaysOption = None
+    session: Session,
+    name: NameArgument,
+    role: _RoleOption = None,
+    day_count: DaysOption = None,
+    is_existing: ExistingOption = False,
 ) -> None:
     """Print a link that signs one member of the staff in to the console. It works once, within 7 days."""
-    request = StaffTokenRequest(name=name, role=role, expires_at=common.compute_expiry(day_count))
-    common.print_invitation(session, await session.client.staff.create_invitation(request))
+    staff = session.client.staff
+    fields = await common.build_token_fields(staff, name, is_existing, role, day_count)
+    common.print_invitation(session, await staff.create_invitation(StaffTokenRequest.model_validate(fields)))
 
 
 @app.command("create-token")
@@ -34,14 +48,15 @@ async def create_invitation(
 async def create_token(
     session: Session,
     name: NameArgument,
-    role: _RoleOption = "operator",
+    role: _RoleOption = None,
     day_count: DaysOption = None,
     device_name: DeviceOption = None,
+    is_existing: ExistingOption = False,
 ) -> None:
     """Create a token for all ranches and print its secret, which cannot be shown again."""
-    expires_at = common.compute_expiry(day_count)
-    request = StaffTokenRequest(name=name, role=role, expires_at=expires_at, device_name=device_name)
-    token = await session.client.staff.create_token(request)
+    staff = session.client.staff
+    fields = await common.build_token_fields(staff, name, is_existing, role, day_count, device_name)
+    token = await staff.create_token(StaffTokenRequest.model_validate(fields))
     session.print_result(token, token.token)
 
 
@@ -56,26 +71,23 @@ async def list_staff(session: Session) -> None:
 @api_command
 async def set_role(session: Session, name: PersonArgument, role: StaffRole) -> None:
     """Change a person's role on all their devices."""
-    person = await common.find_person(session.client.staff, name)
-    await session.client.staff.set_role(person.id, StaffRoleRequest(role=role))
-    session.print_result({"id": person.id, "role": role}, f"The role of {person.name} is {role}.")
+    await common.set_role(session, session.client.staff, name, StaffRoleRequest(role=role))
 
 
 @app.command("revoke-token")
 @api_command
-async def revoke_token(session: Session, token_id: str) -> None:
+async def revoke_token(session: Session, token_id: str, all_ranches: AllRanchesOption = False) -> None:
     """Revoke one device or invitation, and the tokens, open invitations and own devices that it created."""
-    await session.client.staff.revoke_token(token_id)
-    session.print_result({"revoked": token_id}, f"Revoked token {token_id}.")
+    await common.revoke_token(session, session.client.staff, token_id, all_ranches)
 
 
 @app.command("remove")
 @api_command
-async def remove_person(session: Session, name: PersonArgument) -> None:
-    """End a person's access on all their devices."""
-    person = await common.find_person(session.client.staff, name)
-    await session.client.staff.remove_person(person.id)
-    session.print_result({"removed": person.id}, f"Removed {person.name}.")
+async def remove_person(
+    session: Session, name: PersonArgument, all_ranches: AllRanchesOption = False
+) -> None:
+    """End a person's role in the staff, on all their devices."""
+    await common.remove_person(session, session.client.staff, name, all_ranches)
 
 
 @app.command("log")

@@ -1,20 +1,21 @@
 """``cuesta tokens``: a ranch's tokens and invitations, one by one."""
 
-from contextlib import suppress
 from typing import Annotated
 
 import typer
 
-from cuesta.cli.common.output import print_warning
 from cuesta.cli.common.session import Columns, Session, api_command
-from cuesta.cli.people.common import DaysOption, DeviceOption, NameArgument, compute_expiry, print_invitation
-from cuesta.client.transport import ClientError
+from cuesta.cli.people import common
+from cuesta.cli.people.common import AllRanchesOption, DaysOption, DeviceOption, ExistingOption, NameArgument
 from cuesta.schema.people import RanchRole, Token, TokenRequest
 
 app = typer.Typer()
 
 _RoleOption = Annotated[
-    RanchRole, typer.Option(help="A viewer reads, a farmer also edits, and an owner also manages people.")
+    RanchRole | None,
+    typer.Option(
+        help="A viewer reads, a farmer also edits, and an owner also manages people.", show_default="farmer"
+    ),
 ]
 
 _COLUMNS: Columns[Token] = {
@@ -35,26 +36,31 @@ _COLUMNS: Columns[Token] = {
 async def create_token(
     session: Session,
     name: NameArgument,
-    role: _RoleOption = "farmer",
+    role: _RoleOption = None,
     day_count: DaysOption = None,
     device_name: DeviceOption = None,
+    is_existing: ExistingOption = False,
 ) -> None:
     """Create a token for one ranch and print its secret, which cannot be shown again."""
-    request = TokenRequest(
-        name=name, role=role, expires_at=compute_expiry(day_count), device_name=device_name
-    )
-    token = await (await session.select_ranch()).people.create_token(request)
+    people = (await session.select_ranch()).people
+    fields = await common.build_token_fields(people, name, is_existing, role, day_count, device_name)
+    token = await people.create_token(TokenRequest.model_validate(fields))
     session.print_result(token, token.token)
 
 
 @app.command("invite")
 @api_command
 async def create_invitation(
-    session: Session, name: NameArgument, role: _RoleOption = "farmer", day_count: DaysOption = None
+    session: Session,
+    name: NameArgument,
+    role: _RoleOption = None,
+    day_count: DaysOption = None,
+    is_existing: ExistingOption = False,
 ) -> None:
     """Print a link that signs one person in to the console. It works once, within 7 days."""
-    ranch = await session.select_ranch()
-    print_invitation(session, await ranch.create_invitation(name, role, compute_expiry(day_count)))
+    people = (await session.select_ranch()).people
+    fields = await common.build_token_fields(people, name, is_existing, role, day_count)
+    common.print_invitation(session, await people.create_invitation(TokenRequest.model_validate(fields)))
 
 
 @app.command("list")
@@ -67,16 +73,6 @@ async def list_tokens(session: Session) -> None:
 
 @app.command("revoke")
 @api_command
-async def revoke_token(session: Session, token_id: str) -> None:
+async def revoke_token(session: Session, token_id: str, all_ranches: AllRanchesOption = False) -> None:
     """Revoke a token or an invitation, and the tokens, open invitations and own devices that it created."""
-    ranch = await session.select_ranch()
-    await ranch.revoke_token(token_id)
-    session.print_result({"revoked": token_id}, f"Revoked token {token_id}.")
-    with suppress(ClientError):  # The caller can have revoked its own token.
-        async for each in ranch.notifications.list_destinations():
-            if not each.has_access:
-                print_warning(
-                    f"the notifications to {each.id} have ended with the access of {each.person_name}"
-                )
-            elif each.is_withheld:
-                print_warning(f"the notifications to {each.id} are withheld until it is assigned")
+    await common.revoke_token(session, (await session.select_ranch()).people, token_id, all_ranches)

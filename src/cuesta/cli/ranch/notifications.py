@@ -38,6 +38,7 @@ _COLUMNS: Columns[Destination] = {
     "Language": lambda destination: destination.language,
     "Last delivery": lambda destination: destination.last_delivered_at,
     "Failures": lambda destination: destination.failure_count,
+    "Undelivered": lambda destination: destination.undelivered_count,
     "State": lambda destination: _describe_state(destination),
     "Events": lambda destination: ", ".join(destination.event_types),
 }
@@ -123,9 +124,16 @@ async def send_test_message(session: Session, destination_id: _IdArgument) -> No
 
 @app.command("remove")
 @api_command
-async def remove_destination(session: Session, destination_id: _IdArgument) -> None:
-    """Remove a destination."""
-    await (await session.select_ranch()).notifications.delete_destination(destination_id)
+async def remove_destination(
+    session: Session,
+    destination_id: _IdArgument,
+    confirm_discard: Annotated[
+        bool, typer.Option("--confirm-discard", help="Discard its undelivered events.")
+    ] = False,
+) -> None:
+    """Remove a destination. To correct its address and keep its undelivered events, use `add --replace`."""
+    notifications = (await session.select_ranch()).notifications
+    await notifications.delete_destination(destination_id, confirm_discard=confirm_discard)
     session.print_result({"removed": destination_id}, f"Removed destination {destination_id}.")
 
 

@@ -64,12 +64,13 @@ class Notifier:
     async def _deliver_events(self, lease: outbox.Lease) -> None:
         now = self._clock.get_time(lease.ranch_id)
         rows, cursor = await outbox.read_undelivered_events(self._database, lease, now)
-        if not (rows or lease.is_test_pending):
+        if not (rows or lease.is_test_pending or lease.is_withheld):
             await outbox.skip_events(self._database, lease, cursor)
             return
-        events = [] if lease.is_withheld else msgspec.convert(rows, list[NotifiedEvent])
-        is_withheld = lease.is_withheld and bool(rows)
-        notification = Notification(lease.ranch_id, lease.ranch_name, lease.time_zone, events, is_withheld)
+        events = msgspec.convert(rows, list[NotifiedEvent])
+        notification = Notification(
+            lease.ranch_id, lease.ranch_name, lease.time_zone, events, lease.is_withheld
+        )
         recipient = lease.ranch_id, lease.destination_id, lease.url, lease.recipient_key
         send = partial(_send_notification, lease, notification)
         sent_count = await self._threads.run_send(recipient, send, SEND_TIMEOUT_S)

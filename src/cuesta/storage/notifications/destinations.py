@@ -1,44 +1,57 @@
 """The destinations of a ranch's notifications. A new one receives the events after its creation."""
 
+from collections.abc import Collection
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, NamedTuple, get_args
 
 from cuesta.event_types import EventType
+from cuesta.plurals import format_count
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError
 from cuesta.storage.notifications.outbox import PERMANENT_FAILURE_COUNT
 from cuesta.storage.notifications.recipients import add_placeholders, delete_unused_recipients
 from cuesta.storage.people.access_log import Action, NewEntry, append_entries
-from cuesta.storage.people.entitlement import HAS_ACCESS, IS_UNASSIGNED, IS_WITHHELD
+from cuesta.storage.people.entitlement import AWAITS_REINSTATEMENT, HAS_ACCESS, IS_UNASSIGNED, IS_WITHHELD
+from cuesta.storage.people.tokens import fetch_member
 from cuesta.storage.ranches.attempts import Attempt, claim_request
 from cuesta.storage.ranches.ranch_records import fetch_ranch
 
 # The events about single edits are for programs: `herd_ready` tells a person the same.
 _DEFAULT_EVENT_TYPES = [name for name in get_args(EventType) if not name.startswith("edit_")]
+MAX_COUNTED_EVENTS = 1000
 _IS_SELECTED = "ranch_id = $1 AND destination_id = $2"
+_IS_OWN_RECIPIENT = "(r.ranch_id, r.destination_id) = (d.ranch_id, d.destination_id)"
 _SELECT_DESTINATIONS = f"""
-    SELECT destination_id, service, webhook_secret, language, event_types, is_suspended, person_id::text,
-        (SELECT name FROM tokens WHERE token_id = d.person_id), {HAS_ACCESS}, {IS_UNASSIGNED}, {IS_WITHHELD},
-        summary.*
-    FROM destinations d, LATERAL (
+    SELECT destination_id, service, webhook_secret, language, event_types, is_suspended, membership_id::text,
+        member.*, {HAS_ACCESS}, {IS_UNASSIGNED}, {IS_WITHHELD}, summary.*, (
+            SELECT count(*) FROM (
+                SELECT FROM events WHERE ranch_id = d.ranch_id AND type = ANY (event_types) AND sequence > (
+                    SELECT min(delivered_sequence) FROM recipients r WHERE {_IS_OWN_RECIPIENT}
+                ) AND ({HAS_ACCESS} OR {AWAITS_REINSTATEMENT}) LIMIT {MAX_COUNTED_EVENTS}
+            ) AS undelivered
+        )
+    FROM destinations d LEFT JOIN LATERAL (
+        SELECT person_id::text, name FROM tokens WHERE membership_id = d.membership_id
+        ORDER BY grants_access(tokens) DESC LIMIT 1
+    ) AS member ON true, LATERAL (
         SELECT bool_or(is_test_pending), max(last_delivered_at), max(failure_count),
             max(failure_count) >= {PERMANENT_FAILURE_COUNT} AND {HAS_ACCESS},
             coalesce(jsonb_agg(r ORDER BY label)
                 FILTER (WHERE recipient_key <> '' OR failure_count > 0), '[]')
-        FROM recipients r WHERE (r.ranch_id, r.destination_id) = (d.ranch_id, d.destination_id)
+        FROM recipients r WHERE {_IS_OWN_RECIPIENT}
     ) AS summary
     WHERE url IS NOT NULL
 """
 
 
 class DestinationChange(NamedTuple):
-    """A request to change a destination. It is limited to those of `only_person_id`, unless that is None."""
+    """A request to change a destination. It is limited to those of `membership_ids`, unless that is None."""
 
     ranch_id: str
     destination_id: str
     author: str
-    only_person_id: str | None = None
+    membership_ids: Collection[str] | None = None
     attempt: Attempt | None = None
 
 
@@ -56,6 +69,7 @@ class DestinationRecord:
     language: str
     event_types: list[EventType]
     is_suspended: bool
+    membership_id: str | None
     person_id: str | None
     person_name: str | None
     has_access: bool
@@ -66,6 +80,7 @@ class DestinationRecord:
     failure_count: int
     is_failing: bool
     recipients: list[dict[str, Any]]
+    undelivered_count: int
 
 
 async def put_destination(
@@ -116,14 +131,24 @@ async def request_test_message(database: Database, change: DestinationChange) ->
         return await _fetch_destination(connection, change)
 
 
-async def delete_destination(database: Database, change: DestinationChange) -> None:
+async def delete_destination(
+    database: Database, change: DestinationChange, confirm_discard: bool = False
+) -> None:
     query = f"""UPDATE destinations SET url = NULL, webhook_secret = NULL, is_suspended = false
         WHERE {_IS_SELECTED}"""
     async with database.write() as connection:
         if await _claim_change(connection, change):
+            count = (await _fetch_destination(connection, change)).undelivered_count
+            if count and not confirm_discard:
+                message = (
+                    f"destination {change.destination_id!r} has {format_count(count, 'undelivered event')}, "
+                    "and confirm_discard is not set"
+                )
+                raise ConflictError(message, "undelivered_events", count=count)
             await connection.execute(query, change.ranch_id, change.destination_id)
             await delete_unused_recipients(connection)
-            await _log_change(connection, change, "destination_removed", {})
+            details = {"discarded_count": count} if count else {}
+            await _log_change(connection, change, "destination_removed", details)
 
 
 async def list_destinations(
@@ -144,14 +169,14 @@ async def _save_address(
     is_saved = await connection.fetchval(
         f"""
         INSERT INTO destinations AS d (
-            ranch_id, destination_id, url, service, webhook_secret, language, event_types, person_id,
+            ranch_id, destination_id, url, service, webhook_secret, language, event_types, membership_id,
             unassigned_since
         )
         VALUES ($1, $2, $3, $4, $5, 'en', $6, find_namesake($1, $2), now())
         ON CONFLICT (ranch_id, destination_id) DO UPDATE SET url = $3, service = $4, is_suspended = false,
             webhook_secret = CASE WHEN d.url = $3 THEN d.webhook_secret ELSE $5 END,
-            person_id = CASE WHEN {HAS_ACCESS} THEN d.person_id
-                ELSE coalesce(excluded.person_id, d.person_id) END
+            membership_id = CASE WHEN {HAS_ACCESS} THEN d.membership_id
+                ELSE coalesce(excluded.membership_id, d.membership_id) END
         WHERE $7 OR d.url = $3 RETURNING true
         """,
         change.ranch_id,
@@ -170,14 +195,11 @@ async def _save_address(
 
 async def _save_settings(connection: Connection, change: DestinationChange, settings: dict[str, Any]) -> None:
     person_id = settings.get("person_id")
-    query = """SELECT true FROM tokens
-        WHERE (ranch_id = $1 OR ranch_id IS NULL) AND person_id::text = $2 AND grants_access(tokens)"""
-    if person_id and not await connection.fetchval(query, change.ranch_id, person_id):
-        raise InvalidInputError(f"person_id {person_id!r} has no access to ranch {change.ranch_id!r}")
+    membership_id = await _fetch_membership_id(connection, change.ranch_id, person_id) if person_id else None
     await connection.execute(
         f"""
         UPDATE destinations SET language = coalesce($3, language), event_types = coalesce($4, event_types),
-            person_id = CASE WHEN $5 THEN $6 ELSE person_id END,
+            membership_id = CASE WHEN $5 THEN $6 ELSE membership_id END,
             unassigned_since = CASE WHEN NOT $5 THEN unassigned_since END
         WHERE {_IS_SELECTED}
         """,
@@ -186,8 +208,16 @@ async def _save_settings(connection: Connection, change: DestinationChange, sett
         settings.get("language"),
         settings.get("event_types"),
         "person_id" in settings,
-        person_id,
+        membership_id,
     )
+
+
+async def _fetch_membership_id(connection: Connection, ranch_id: str, person_id: str) -> str:
+    """Return the person's membership of the ranch, or else of the staff."""
+    for scope in (ranch_id, None):
+        if (member := await fetch_member(connection, scope, person_id)) and member.grants_access:
+            return member.membership_id
+    raise InvalidInputError(f"person_id {person_id!r} has no access to ranch {ranch_id!r}")
 
 
 async def _claim_change(connection: Connection, change: DestinationChange) -> bool:
@@ -207,7 +237,7 @@ async def _fetch_destination(connection: Connection, change: DestinationChange) 
             f"destination {change.destination_id!r} does not exist in ranch {change.ranch_id!r}"
         )
     record = DestinationRecord(*row)
-    if change.only_person_id not in (None, record.person_id):
+    if change.membership_ids is not None and record.membership_id not in change.membership_ids:
         raise ForbiddenError(
             f"destination {record.id!r} is not yours, so changing it requires the role owner"
         )

@@ -2,8 +2,8 @@
 
 Each recipient has a cursor in its ranch's log. Any node may lease a recipient whose cursor is behind, and
 sends it one message. The cursor advances only after the recipient has accepted that, so another node repeats
-the message when the lease of a failed node expires. While a destination's events are withheld, that cursor
-stays where it is, and a second one follows the announcements that replace them.
+the message when the lease of a failed node expires. While a destination's events are withheld, the cursor
+stays where it is.
 """
 
 from dataclasses import dataclass
@@ -12,7 +12,7 @@ from typing import Any
 
 from cuesta.event_types import EventType
 from cuesta.storage.connection.database import Database
-from cuesta.storage.people.entitlement import HAS_ACCESS, IS_WITHHELD
+from cuesta.storage.people.entitlement import AWAITS_REINSTATEMENT, HAS_ACCESS, IS_WITHHELD
 from cuesta.storage.progress.herd_states import fetch_herds
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 from cuesta.storage.ranches.transactions import read_ranch
@@ -24,8 +24,6 @@ MAX_RETRY_DELAY = timedelta(minutes=5)
 MAX_EVENTS_PER_MESSAGE = 1000
 PERMANENT_FAILURE_COUNT = 10  # These attempts take about four minutes, and try every size twice.
 
-_CURSOR = f"""CASE WHEN announced_sequence > delivered_sequence AND {IS_WITHHELD}
-    THEN announced_sequence ELSE delivered_sequence END"""
 # A time beyond the longest delay comes from a clock that was ahead. LEASE is the margin.
 _IS_DUE = f"""(next_attempt_at <= now() OR next_attempt_at > now() + interval '{LEASE}' + CASE
     WHEN failure_count = 0 THEN interval '{LEASE}' ELSE interval '{MAX_RETRY_DELAY}' END)"""
@@ -52,26 +50,21 @@ class Lease:
     cursor: int
     last_sequence: int
 
-    @property
-    def cursor_column(self) -> str:
-        return "announced_sequence" if self.is_withheld else "delivered_sequence"
-
 
 async def lease_recipients(database: Database, ranch_ids: list[str], limit: int) -> list[Lease]:
-    """The events of a person whose tokens a restore has suspended wait for the operator's decision."""
     async with database.write(reuses_plans=True, is_poll=True) as connection:
         rows = await connection.fetch(
             f"""
             WITH due AS (
                 SELECT ranch_id, destination_id, recipient_key, url, webhook_secret, language, event_types,
-                    {HAS_ACCESS} AS has_access, {IS_WITHHELD} AS is_withheld, {_CURSOR} AS cursor,
+                    {HAS_ACCESS} AS has_access, {IS_WITHHELD} AS is_withheld, delivered_sequence AS cursor,
                     coalesce(last_sequence, 0) AS last_sequence
                 FROM recipients r JOIN destinations d USING (ranch_id, destination_id)
                 LEFT JOIN event_counters USING (ranch_id)
                 WHERE ranch_id = ANY ($3) AND {_IS_DUE} AND url IS NOT NULL AND NOT is_suspended
-                    AND (is_test_pending OR last_sequence > {_CURSOR} OR recipient_key = '')
-                    AND ({HAS_ACCESS}
-                        OR NOT EXISTS (SELECT FROM tokens t WHERE person_id = d.person_id AND t.is_suspended))
+                    AND (is_test_pending OR recipient_key = '' OR CASE WHEN {IS_WITHHELD}
+                        THEN NOT is_withholding_announced ELSE last_sequence > delivered_sequence END)
+                    AND ({HAS_ACCESS} OR NOT {AWAITS_REINSTATEMENT})
                 ORDER BY next_attempt_at + {_FAILURE_PENALTY} LIMIT $1 FOR UPDATE OF r SKIP LOCKED
             )
             UPDATE recipients r SET next_attempt_at = now() + $2
@@ -93,6 +86,8 @@ async def read_undelivered_events(
     database: Database, lease: Lease, now: float
 ) -> tuple[list[dict[str, Any]], int]:
     """Return the next events that the recipient is to be told of, and the cursor after them."""
+    if lease.is_withheld:
+        return [], lease.cursor
     rows = await database.fetch(
         """
         SELECT sequence, type, to_timestamp(occurred_at) AS occurred_at, dev_eui, edit_id, details, animal_id,
@@ -117,23 +112,24 @@ async def read_undelivered_events(
 
 
 async def record_delivery(database: Database, lease: Lease, cursor: int) -> None:
-    is_complete = cursor == lease.last_sequence
+    is_complete = cursor == lease.last_sequence or lease.is_withheld
     await _update_recipient(
         database,
         lease,
-        f"""{lease.cursor_column} = greatest({lease.cursor_column}, $4),
+        """delivered_sequence = greatest(delivered_sequence, $4), is_withholding_announced = $8,
         is_test_pending = is_test_pending AND NOT $5, next_attempt_at = now() + $6, size_limit = $7,
         last_delivered_at = now(), failure_count = 0, failing_since = NULL, last_error = NULL""",
         cursor,
         lease.is_test_pending,
         MESSAGE_INTERVAL if is_complete else timedelta(),
         None if is_complete else lease.size_limit,
+        lease.is_withheld,
     )
 
 
 async def skip_events(database: Database, lease: Lease, cursor: int) -> None:
     """Advance over events that needed no message. That says nothing about whether the recipient works."""
-    assignments = f"""{lease.cursor_column} = greatest({lease.cursor_column}, $4),
+    assignments = """delivered_sequence = greatest(delivered_sequence, $4),
         is_test_pending = is_test_pending AND NOT $5, next_attempt_at = now()"""
     await _update_recipient(database, lease, assignments, cursor, lease.is_test_pending)
 

@@ -1,39 +1,70 @@
-"""Revokes devices, removes people and changes roles. A revoked token keeps its row.
-
-In each function, `caller_id` is the id of the token that made the request, or None for the administrator.
-"""
-
-from collections.abc import Collection, Sequence
+"""What an owner does to the people of one ranch, and a manager to those of the staff or of any ranch."""
 
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import NotFoundError
+from cuesta.storage.people.consequences import (
+    ADMINISTRATOR,
+    Actor,
+    Consequences,
+    add_scopes,
+    change_access,
+    describe_change,
+)
+from cuesta.storage.people.revocation import (
+    IS_KNOWN_TO_CREATOR,
+    list_exposed_token_ids,
+    revoke_tokens,
+    revoke_with_descendants,
+)
 from cuesta.storage.people.tokens import (
     IS_IN_RANCH,
-    TOKEN_COLUMNS,
     TokenRecord,
-    lock_tokens,
+    describe_scope,
+    fetch_tokens,
     log_token_changes,
+    require_member,
 )
 from cuesta.storage.ranches.attempts import Attempt, claim_request
 
-# The creator of a token or of an open invitation saw its secret. An accepted invitation has a new one.
-_IS_KNOWN_TO_CREATOR = "(invitation_hash IS NULL OR token_hash IS NULL)"
-
 
 async def revoke_token(
-    database: Database, ranch_id: str | None, token_id: str, caller_id: str | None = None
-) -> None:
-    async with database.write() as connection:
-        await _lock_selected_tokens(connection, ranch_id, "token", token_id)
-        await revoke_with_descendants(connection, [token_id], caller_id)
+    database: Database,
+    ranch_id: str | None,
+    token_id: str,
+    actor: Actor = ADMINISTRATOR,
+    *,
+    all_ranches: bool = False,
+) -> Consequences:
+    """Revoke a device in one ranch. It may be lost, so each ranch that it keeps is told."""
+    async with change_access(database, actor) as connection:
+        condition = f"{IS_IN_RANCH} AND token_id::text = $2"
+        if not (selected := await fetch_tokens(connection, condition, ranch_id, token_id)):
+            raise NotFoundError(f"token {token_id!r} does not exist in {describe_scope(ranch_id)}")
+        exposed_ids = await list_exposed_token_ids(connection, [token_id], actor.token_id, all_ranches=True)
+        own_ids = [exposed_id for exposed_id, is_own in exposed_ids.items() if is_own]
+        consequences = await _end_access(connection, actor, selected, own_ids, all_ranches)
+        await _report_to_other_ranches(connection, own_ids)
+        return consequences
 
 
 async def remove_person(
-    database: Database, ranch_id: str | None, person_id: str, caller_id: str | None
-) -> None:
-    async with database.write() as connection:
-        token_ids = await _lock_selected_tokens(connection, ranch_id, "person", person_id)
-        await revoke_with_descendants(connection, token_ids, caller_id)
+    database: Database,
+    ranch_id: str | None,
+    person_id: str,
+    actor: Actor = ADMINISTRATOR,
+    *,
+    all_ranches: bool = False,
+) -> Consequences:
+    async with change_access(database, actor) as connection:
+        member = await require_member(connection, ranch_id, person_id)
+        selected = await fetch_tokens(connection, "membership_id = $1", member.membership_id)
+        related = await fetch_tokens(
+            connection,
+            "person_id = $1 OR device_id = ANY ($2)",
+            member.person_id,
+            [record.device_id for record in selected],
+        )
+        return await _end_access(connection, actor, selected, [record.id for record in related], all_ranches)
 
 
 async def set_role(
@@ -41,68 +72,58 @@ async def set_role(
     ranch_id: str | None,
     person_id: str,
     role: str,
-    caller_id: str | None,
-    attempt: Attempt | None,
-) -> None:
-    """Whoever may no longer manage people loses the secrets that they created for others."""
-    async with database.write() as connection:
-        await _lock_selected_tokens(connection, ranch_id, "person", person_id)
-        if not await claim_request(connection, attempt):
-            return
-        query = f"UPDATE tokens SET role = $2 WHERE person_id = $1 AND role <> $2 RETURNING {TOKEN_COLUMNS}"
-        records = [TokenRecord(*row) for row in await connection.fetch(query, person_id, role)]
-        await log_token_changes(connection, caller_id, "role_changed", records[:1])
-        rows = await connection.fetch(
-            f"""SELECT token_id::text FROM tokens
-            WHERE created_by = ANY ($1) AND person_id <> $2 AND {_IS_KNOWN_TO_CREATOR}""",
-            [record.id for record in records],
-            person_id,
-        )
-        await revoke_with_descendants(connection, [row["token_id"] for row in rows], caller_id)
+    actor: Actor = ADMINISTRATOR,
+    attempt: Attempt | None = None,
+) -> Consequences:
+    async with change_access(database, actor) as connection:
+        member = await require_member(connection, ranch_id, person_id)
+        if not (actor.is_dry_run or await claim_request(connection, attempt)) or member.role == role:
+            return Consequences()
+        selected = await fetch_tokens(connection, "membership_id = $1", member.membership_id)
+        ended = await change_role(connection, member, role, actor.token_id)
+        return await describe_change(connection, actor, selected, ended)
 
 
-async def revoke_with_descendants(
-    connection: Connection, token_ids: Sequence[str], caller_id: str | None
-) -> None:
-    rows = await connection.fetch(
-        f"""UPDATE tokens SET revoked_at = coalesce(revoked_at, now()), is_suspended = false
-        WHERE token_id = ANY ($1) AND (revoked_at IS NULL OR is_suspended) RETURNING {TOKEN_COLUMNS}""",
-        await list_exposed_token_ids(connection, token_ids, caller_id),
-    )
-    await log_token_changes(connection, caller_id, "token_revoked", [TokenRecord(*row) for row in rows])
-
-
-async def list_exposed_token_ids(
-    connection: Connection, token_ids: Collection[str], caller_id: str | None = None
-) -> list[str]:
-    """Return `token_ids` and, recursively, each token that their holder can have obtained, but the caller's.
-
-    Those are the tokens and open invitations that they created, and their person's devices that they
-    signed in.
-    """
-    rows = await connection.fetch(
-        f"""WITH RECURSIVE exposed AS (
-            SELECT token_id, person_id FROM tokens WHERE token_id = ANY ($1)
-            UNION
-            SELECT child.token_id, child.person_id
-            FROM tokens child JOIN exposed ON created_by = exposed.token_id
-            WHERE ({_IS_KNOWN_TO_CREATOR} OR child.person_id = exposed.person_id)
-                AND child.token_id IS DISTINCT FROM $2
-        )
-        SELECT token_id::text FROM exposed""",
-        token_ids,
+async def change_role(
+    connection: Connection, member: TokenRecord, role: str, caller_id: str | None
+) -> list[TokenRecord]:
+    """Whoever may no longer manage people loses the secrets that they created for others. Return those."""
+    query = "UPDATE tokens SET role = $2 WHERE membership_id = $1"
+    await connection.execute(query, member.membership_id, role)
+    changed = await fetch_tokens(connection, "token_id = $1", member.id)
+    await log_token_changes(connection, caller_id, "role_changed", changed)
+    created = await fetch_tokens(
+        connection,
+        f"""created_by IN (SELECT token_id FROM tokens WHERE membership_id = $1) AND membership_id <> $1
+        AND {IS_KNOWN_TO_CREATOR} AND token_id IS DISTINCT FROM $2""",
+        member.membership_id,
         caller_id,
     )
-    return [row["token_id"] for row in rows]
+    return await revoke_with_descendants(connection, [record.id for record in created], caller_id)
 
 
-async def _lock_selected_tokens(
-    connection: Connection, ranch_id: str | None, kind: str, selected_id: str
-) -> list[str]:
-    """Return the ids of the tokens that the id of a "token" or of a "person" selects."""
-    await lock_tokens(connection, ranch_id)
-    query = f"SELECT token_id::text FROM tokens WHERE {IS_IN_RANCH} AND {kind}_id::text = $2"
-    if not (rows := await connection.fetch(query, ranch_id, selected_id)):
-        scope = f"ranch {ranch_id!r}" if ranch_id else "the staff"
-        raise NotFoundError(f"{kind} {selected_id!r} does not exist in {scope}")
-    return [row["token_id"] for row in rows]
+async def _end_access(
+    connection: Connection,
+    actor: Actor,
+    selected: list[TokenRecord],
+    related_ids: list[str],
+    all_ranches: bool,
+) -> Consequences:
+    """Revoke `selected`. The holder's `related_ids` end too with `all_ranches`, or a manager is told."""
+    root_ids = related_ids if all_ranches else [record.id for record in selected]
+    exposed_ids = await list_exposed_token_ids(connection, root_ids, actor.token_id, all_ranches=all_ranches)
+    ended = await revoke_tokens(connection, list(exposed_ids), actor.token_id)
+    consequences = await describe_change(connection, actor, selected, ended)
+    if actor.visible_ranch_ids is None:
+        condition = "token_id = ANY ($1) AND grants_access(tokens) AND ranch_id IS DISTINCT FROM $2"
+        remaining = await fetch_tokens(connection, condition, related_ids, selected[0].ranch_id)
+        add_scopes(consequences, remaining, "other_ranches_remain", "staff_role_remains")
+    return consequences
+
+
+async def _report_to_other_ranches(connection: Connection, token_ids: list[str]) -> None:
+    """The entry names neither the revoking ranch nor its owner."""
+    condition = "token_id = ANY ($1) AND get_token_status(tokens) = 'active' AND revoked_elsewhere_at IS NULL"
+    records = await fetch_tokens(connection, condition, token_ids)
+    await connection.execute(f"UPDATE tokens SET revoked_elsewhere_at = now() WHERE {condition}", token_ids)
+    await log_token_changes(connection, None, "revoked_elsewhere", records, author="")

@@ -13,6 +13,8 @@ Action = Literal[
     "invitation_accepted",
     "role_changed",
     "token_revoked",
+    "signed_out",
+    "revoked_elsewhere",
     "token_reinstated",
     "key_changed",
     "key_rotation_requested",

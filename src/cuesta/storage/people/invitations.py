@@ -1,20 +1,43 @@
-"""Exchanges an invitation's code for a token."""
+"""Exchanges an invitation's code for a token, on a new device or on one that is signed in."""
+
+from collections.abc import Sequence
+from typing import Literal, NamedTuple
 
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import ConflictError
-from cuesta.storage.people.access_log import NewEntry, append_entries
-from cuesta.storage.people.devices import complete_revocations
-from cuesta.storage.people.entitlement import HAS_ACCESS
-from cuesta.storage.people.tokens import TOKEN_COLUMNS, TokenRecord, lock_tokens, log_token_changes
+from cuesta.storage.people.access_changes import change_role
+from cuesta.storage.people.devices import end_sign_ins
+from cuesta.storage.people.tokens import (
+    TOKEN_COLUMNS,
+    TokenRecord,
+    end_signed_out_rows,
+    fetch_member,
+    fetch_tokens,
+    lock_tokens,
+    log_token_changes,
+)
 
-_IS_IN_FURTHER_RANCH = """token_hash = $1 AND grants_access(tokens)
-    AND coalesce(ranch_id, '') NOT IN (SELECT coalesce(ranch_id, '') FROM tokens WHERE token_hash = $2)"""
+# Whether the invitation is for the person who is signed in on the device, or for another.
+Invitee = Literal["same_person", "other_person"]
+
+_IS_SIGNED_IN = "token_hash = $1 AND grants_access(tokens)"
 
 
-async def find_invitations(database: Database, code_hash: bytes) -> list[TokenRecord]:
-    """Return a record for each ranch of the invitation."""
-    query = f"SELECT {TOKEN_COLUMNS} FROM tokens WHERE invitation_hash = $1"
-    return [TokenRecord(*row) for row in await database.fetch(query, code_hash)]
+class InvitationState(NamedTuple):
+    invited: list[TokenRecord]  # The invitation has a row for each of its ranches.
+    current: list[TokenRecord]  # These are the valid rows of the device's present token.
+
+    @property
+    def is_same_person(self) -> bool:
+        current_ids = {record.person_id for record in self.current}
+        return any(record.person_id in current_ids for record in self.invited)
+
+
+async def find_invitation(
+    database: Database, code_hash: bytes, current_token_hash: bytes | None
+) -> InvitationState:
+    async with database.read() as connection:
+        return await _fetch_state(connection, code_hash, current_token_hash)
 
 
 async def accept_invitation(
@@ -23,141 +46,150 @@ async def accept_invitation(
     token_hash: bytes,
     device_name: str | None = None,
     current_token_hash: bytes | None = None,
-    *,
-    confirm_person_change: bool = False,
-    same_name_only: bool = False,
+    invitee: Invitee | None = None,
 ) -> TokenRecord | None:
     """Give an invitation its token. Return None if it has another one, or is no longer valid.
 
-    The new token also gets the other ranches of the device's current token. With `same_name_only`, it gets
-    them only if both have the same name.
+    The new token replaces the device's current one. For the same person, it takes over that one's ranches.
     """
     async with database.write() as connection:
         await lock_tokens(connection, None)
-        if current_token_hash and not confirm_person_change:
-            await _refuse_other_person(connection, code_hash, current_token_hash)
-        rows = await connection.fetch(
-            f"""UPDATE tokens SET token_hash = $2, device_name = coalesce($3, device_name)
-            WHERE invitation_hash = $1 AND get_token_status(tokens) = 'invited' RETURNING {TOKEN_COLUMNS}""",
-            code_hash,
-            token_hash,
-            device_name,
+        records, current = await _fetch_state(connection, code_hash, current_token_hash)
+        invited = [record for record in records if record.status == "invited"]
+        if invited and current:
+            if invitee is None:
+                await _refuse_other_person(connection, InvitationState(invited, current))
+            if invitee == "other_person":
+                await end_sign_ins(connection, current)
+                current = []
+        if invited:
+            await _activate_rows(connection, invited, token_hash, device_name, current)
+        accepted = await fetch_tokens(
+            connection, "invitation_hash = $1 AND token_hash = $2", code_hash, token_hash
         )
-        for record in (TokenRecord(*row) for row in rows):
-            await log_token_changes(connection, record.id, "invitation_accepted", [record])
-        if same_name_only and rows:
-            query = "SELECT bool_and(name = $2) FROM tokens WHERE token_hash = $1 AND grants_access(tokens)"
-            if not await connection.fetchval(query, current_token_hash, rows[0]["name"]):
-                current_token_hash = None
-        if rows and current_token_hash:
-            await _transfer_ranches(connection, current_token_hash, token_hash, code_hash, device_name)
-            await _revoke_replaced_tokens(connection, current_token_hash, token_hash)
-            await complete_revocations(connection, token_hash)
-        row = await connection.fetchrow(
-            f"""SELECT {TOKEN_COLUMNS} FROM tokens WHERE invitation_hash = $1 AND token_hash = $2
-            ORDER BY created_at LIMIT 1""",
-            code_hash,
-            token_hash,
-        )
-    return TokenRecord(*row) if row else None
+    return accepted[0] if accepted else None
 
 
-async def _refuse_other_person(connection: Connection, code_hash: bytes, current_hash: bytes) -> None:
-    row = await connection.fetchrow(
-        """SELECT invited.name, invited.role, own.name AS current_name, own.role AS current_role
-        FROM tokens invited JOIN tokens own ON own.ranch_id IS NOT DISTINCT FROM invited.ranch_id
-        WHERE invited.invitation_hash = $1 AND get_token_status(invited) = 'invited'
-            AND own.token_hash = $2 AND grants_access(own) AND own.person_id <> invited.person_id""",
-        code_hash,
-        current_hash,
+async def _fetch_state(
+    connection: Connection, code_hash: bytes, current_token_hash: bytes | None
+) -> InvitationState:
+    return InvitationState(
+        await fetch_tokens(connection, "invitation_hash = $1", code_hash),
+        await fetch_tokens(connection, _IS_SIGNED_IN, current_token_hash),
     )
-    if row:
-        message = (
-            "the invitation is for {name} ({role}), and would replace this device's sign-in as "
-            "{current_name} ({current_role}); confirm_person_change is not set"
-        )
-        raise ConflictError(message.format(**row), "person_change", **row)
 
 
-async def _transfer_ranches(
-    connection: Connection, old_hash: bytes, new_hash: bytes, code_hash: bytes, device_name: str | None
+async def _refuse_other_person(connection: Connection, state: InvitationState) -> None:
+    """Sending the current token claims the invitation for its person. Anything contrary needs a decision."""
+    if state.is_same_person:
+        return
+    invited = state.invited[0]
+    is_new = await _is_for_new_person(connection, invited)
+    invited_ranch_ids = {record.ranch_id for record in state.invited}
+    for own in state.current:
+        is_replaced = own.ranch_id in invited_ranch_ids and not (is_new and own.role == invited.role)
+        if is_replaced or own.name != invited.name:
+            message = (
+                f"the invitation is for {invited.name} ({invited.role}), and this device is signed in as "
+                f"{own.name} ({own.role}); set confirm_same_person or confirm_person_change"
+            )
+            raise ConflictError(
+                message,
+                "person_change",
+                name=invited.name,
+                role=invited.role,
+                current_name=own.name,
+                current_role=own.role,
+            )
+
+
+async def _is_for_new_person(connection: Connection, invited: TokenRecord) -> bool:
+    return len(await fetch_tokens(connection, "membership_id = $1", invited.membership_id)) == 1
+
+
+async def _activate_rows(
+    connection: Connection,
+    invited: list[TokenRecord],
+    token_hash: bytes,
+    device_name: str | None,
+    current: list[TokenRecord],
 ) -> None:
-    """A secret never gains a ranch, because somebody in its first ranch may know it.
-
-    A token from an invitation is on this device alone, and takes the new secret. Any other token can also
-    be in use elsewhere, so it stays valid, and the device gets a copy that is revoked with it.
-    """
+    # A token that was not made from an invitation can also be in use elsewhere, so it stays valid.
+    replaced = [record for record in current if record.invitation_expires_at]
+    invited_ids = [record.id for record in invited]
     await connection.execute(
-        f"UPDATE tokens SET token_hash = $2 WHERE {_IS_IN_FURTHER_RANCH} AND invitation_hash IS NOT NULL",
-        old_hash,
-        new_hash,
+        """UPDATE tokens SET token_hash = $2, device_name = coalesce($3, device_name), device_id = $4
+        WHERE token_id = ANY ($1)""",
+        invited_ids,
+        token_hash,
+        device_name,
+        (replaced or invited)[0].device_id,
     )
+    if current and await _is_for_new_person(connection, invited[0]):
+        await _join_person(connection, invited[0], current)
+    accepted = await fetch_tokens(connection, "token_id = ANY ($1)", invited_ids)
+    await end_signed_out_rows(connection, accepted)
+    for record in accepted:
+        await log_token_changes(connection, record.id, "invitation_accepted", [record])
+    ranch_ids = {record.ranch_id for record in invited}
+    await end_sign_ins(connection, [record for record in replaced if record.ranch_id in ranch_ids])
+    further = [record for record in current if record.ranch_id not in ranch_ids]
+    await (_move_tokens if replaced else _copy_tokens)(connection, further, accepted[0])
+
+
+async def _join_person(connection: Connection, invited: TokenRecord, current: list[TokenRecord]) -> None:
+    """Give the invitation of a new person to the person who is signed in.
+
+    If they are already a member, the membership continues with the invitation's role. It stays separate if
+    only their other devices hold it, because the owner of any of their ranches can have made this device.
+    """
+    held = next((record for record in current if record.ranch_id == invited.ranch_id), None)
+    member = held or await fetch_member(connection, invited.ranch_id, current[0].person_id)
+    if member is None or not member.grants_access:
+        query = "UPDATE tokens SET person_id = $2 WHERE token_id = $1"
+        await connection.execute(query, invited.id, current[0].person_id)
+        return
+    condition = "membership_id = $1 AND get_token_status(tokens) IN ('active', 'invited')"
+    if not held and await fetch_tokens(connection, condition, member.membership_id):
+        return
+    await connection.execute(
+        "UPDATE tokens SET person_id = $2, membership_id = $3, name = $4 WHERE token_id = $1",
+        invited.id,
+        member.person_id,
+        member.membership_id,
+        (held or invited).name,
+    )
+    query = "UPDATE destinations SET membership_id = $2 WHERE membership_id = $1"
+    await connection.execute(query, invited.membership_id, member.membership_id)
+    if member.role != invited.role:
+        query = "UPDATE tokens SET expires_at = least(expires_at, $2) WHERE membership_id = $1"
+        await connection.execute(query, member.membership_id, invited.expires_at)
+        await change_role(connection, member, invited.role, invited.id)
+
+
+async def _move_tokens(connection: Connection, records: Sequence[TokenRecord], accepted: TokenRecord) -> None:
+    """A secret never gains a ranch, because somebody in its first ranch may know it."""
+    await connection.execute(
+        """UPDATE tokens SET token_hash = (SELECT token_hash FROM tokens WHERE token_id = $2)
+        WHERE token_id = ANY ($1)""",
+        [record.id for record in records],
+        accepted.id,
+    )
+
+
+async def _copy_tokens(connection: Connection, records: Sequence[TokenRecord], accepted: TokenRecord) -> None:
+    """Each copy is revoked together with its original."""
     rows = await connection.fetch(
         f"""INSERT INTO tokens (
-            ranch_id, person_id, name, role, expires_at, created_by, token_hash, invitation_hash, device_name
+            ranch_id, person_id, membership_id, name, role, expires_at, created_by,
+            token_hash, invitation_hash, invitation_expires_at, device_id, device_name
         )
-        SELECT ranch_id, person_id, name, role, expires_at, token_id, $2, $3, $4
-        FROM tokens WHERE {_IS_IN_FURTHER_RANCH} RETURNING {TOKEN_COLUMNS}""",
-        old_hash,
-        new_hash,
-        code_hash,
-        device_name,
+        SELECT old.ranch_id, old.person_id, old.membership_id, old.name, old.role, old.expires_at,
+            old.token_id, new.token_hash, new.invitation_hash, now(), new.device_id, new.device_name
+        FROM tokens old, tokens new WHERE old.token_id = ANY ($1) AND new.token_id = $2
+        RETURNING {TOKEN_COLUMNS}""",
+        [record.id for record in records],
+        accepted.id,
     )
     for record in (TokenRecord(*row) for row in rows):
         await log_token_changes(connection, record.created_by, "token_created", [record])
-
-
-async def _revoke_replaced_tokens(connection: Connection, old_hash: bytes, new_hash: bytes) -> None:
-    """End the device's old secret in the invited ranches, unless it can also be in use elsewhere.
-
-    The new token becomes the creator of what the old one created, so that revoking the device covers that.
-    It also inherits the revocations that the old one has requested.
-    """
-    await connection.execute(
-        """UPDATE tokens SET revocation_requested_by = revocation_requested_by
-            || ARRAY(SELECT token_id FROM tokens WHERE token_hash = $2)
-        WHERE revocation_requested_by
-            && ARRAY(SELECT token_id FROM tokens own WHERE token_hash = $1 AND grants_access(own))""",
-        old_hash,
-        new_hash,
-    )
-    await connection.execute(
-        """UPDATE tokens child SET created_by = successor.token_id
-        FROM tokens replaced JOIN tokens successor USING (person_id)
-        WHERE replaced.token_hash = $1 AND replaced.invitation_hash IS NOT NULL AND grants_access(replaced)
-            AND successor.token_hash = $2 AND child.created_by = replaced.token_id
-            AND child.token_id <> successor.token_id""",
-        old_hash,
-        new_hash,
-    )
-    rows = await connection.fetch(
-        f"""UPDATE tokens SET revoked_at = now()
-        WHERE token_hash = $1 AND invitation_hash IS NOT NULL AND grants_access(tokens)
-        RETURNING {TOKEN_COLUMNS}""",
-        old_hash,
-    )
-    for record in (TokenRecord(*row) for row in rows):
-        await log_token_changes(connection, record.id, "token_revoked", [record])
-        await _transfer_destinations(connection, record, new_hash)
-
-
-async def _transfer_destinations(connection: Connection, replaced: TokenRecord, new_hash: bytes) -> None:
-    """An invitation with the same name and another role makes a new person, who keeps the notifications."""
-    rows = await connection.fetch(
-        f"""WITH successor AS (
-            SELECT person_id AS id FROM tokens
-            WHERE token_hash = $1 AND ranch_id IS NOT DISTINCT FROM $2 AND name = $3
-        )
-        UPDATE destinations d SET person_id = successor.id FROM successor
-        WHERE d.person_id::text = $4 AND url IS NOT NULL AND NOT {HAS_ACCESS}
-        RETURNING d.ranch_id, destination_id, d.person_id::text""",
-        new_hash,
-        replaced.ranch_id,
-        replaced.name,
-        replaced.person_id,
-    )
-    entries = [
-        NewEntry(ranch_id, replaced.name, "destination_changed", destination_id, {"person_id": person_id})
-        for ranch_id, destination_id, person_id in rows
-    ]
-    await append_entries(connection, entries)

@@ -57,7 +57,9 @@ async def suspend_unknown_destinations(
     # The rows of release 0.2.0, which have no person, lack the event types that later migrations add.
     rows = json.loads(replaced.content)
     for row in rows:
-        if "person_id" not in row:
+        if "person_id" in row:  # This is the column's name up to release 0.4.2.
+            row["membership_id"] = row.pop("person_id")
+        if "membership_id" not in row:
             del row["event_types"]
 
     async def merge_rows(condition: str, *, is_later: bool | None) -> list[str]:

@@ -30,10 +30,7 @@ const PROBLEMS = {
   invitation_used: () => translate("This invitation has already been used. Ask for a new one."),
   invitation_expired: () => translate("This invitation has expired. Ask for a new one."),
   person_change: (parameters) =>
-    translate(
-      "This link is for {name}. Accepting it ends your sign-in as {current_name} on this device. If you made it for someone else, go back and send it to them.",
-      parameters,
-    ),
+    translate("This device is now signed in as {current_name}. Open the link again.", parameters),
   reserved_name: (parameters) => translate("The name {name} is reserved. Choose another.", parameters),
   forbidden: () => translate("Your role does not allow this."),
   not_found: () => translate("This no longer exists. Someone may have removed it."),
@@ -58,6 +55,7 @@ const PROBLEMS = {
   not_released: () => translate("No herd is released any more."),
   not_penned: () => translate("The animal already follows its herd."),
   destination_exists: (parameters) => translate("A destination called {name} already exists.", parameters),
+  undelivered_events: () => translate("Not deleted: it has alerts that were never delivered."),
   ranch_exists: () => translate("Another ranch has that identifier."),
   key_change_forbidden: IMPORT_PROBLEMS.key_change_forbidden,
   key_change: (parameters) =>

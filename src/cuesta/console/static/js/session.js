@@ -1,20 +1,41 @@
 // Storage of the access token: for this tab, or for this device if the user asks for that.
 //
 // Signing out changes the device's generation, and a token of another generation is invalid. That also
-// signs out a tab that was frozen or discarded at the time, and so received no event.
+// signs out a tab that was frozen or discarded at the time, and so received no event. Only that tab
+// knows its token, so it ends the token on the server when it next runs.
 
 import { ApiClient, createRandomId } from "./api.js";
 
 const TOKEN_KEY = "cuesta.token";
 const GENERATION_KEY = "cuesta.generation";
 const PENDING_INVITATION_KEY = "cuesta.pending-invitation";
+const ENDING_TOKEN_KEY = "cuesta.ending-token";
 const INVITATION_PREFIX = "invitation_";
+
+export const SIGN_OUT_REQUEST = { method: "POST", path: ["identity", "sign-out"] };
+const SIGN_OUT_RETRY_MS = 10_000;
 
 const getGeneration = (storage) => storage.getItem(GENERATION_KEY) ?? "";
 
 export function getToken() {
-  if (getGeneration(sessionStorage) !== getGeneration(localStorage)) sessionStorage.removeItem(TOKEN_KEY);
+  const tabToken = sessionStorage.getItem(TOKEN_KEY);
+  if (tabToken && getGeneration(sessionStorage) !== getGeneration(localStorage)) {
+    sessionStorage.removeItem(TOKEN_KEY);
+    sessionStorage.setItem(ENDING_TOKEN_KEY, tabToken);
+    finishSignOut();
+  }
   return sessionStorage.getItem(TOKEN_KEY) ?? localStorage.getItem(TOKEN_KEY);
+}
+
+async function finishSignOut() {
+  const token = sessionStorage.getItem(ENDING_TOKEN_KEY);
+  if (!token) return;
+  try {
+    await createClient(token).send(SIGN_OUT_REQUEST.method, SIGN_OUT_REQUEST.path);
+  } catch (error) {
+    if (error.status !== 401) return setTimeout(finishSignOut, SIGN_OUT_RETRY_MS);
+  }
+  sessionStorage.removeItem(ENDING_TOKEN_KEY);
 }
 
 export const getPersistentToken = () => localStorage.getItem(TOKEN_KEY);
@@ -66,3 +87,5 @@ export function parseCredential(text) {
 export function removeSignInLink(href = "#/") {
   history.replaceState(null, "", href);
 }
+
+finishSignOut();

@@ -7,8 +7,9 @@ import { Poller } from "../poller.js";
 import { takePrefetchedResponse } from "../prefetch.js";
 import { buildHref } from "../router.js";
 import { COOPERATIVE_ROUTES } from "./routes.js";
+import { createSignOutButton } from "./sign-out.js";
 import { TabbedPage } from "./tabbed-page.js";
-import { createSignOutButton, createTopBar } from "./top-bar.js";
+import { createTopBar } from "./top-bar.js";
 
 const POLL_INTERVAL_MS = 5_000;
 const TAB_LABELS = {

@@ -21,7 +21,8 @@ import { RANCH_ROUTES } from "./routes.js";
 import { TabbedPage } from "./tabbed-page.js";
 import { createTopBar } from "./top-bar.js";
 
-const DESTINATION_POLL_INTERVAL_MS = 60_000;
+const BANNER_POLL_INTERVAL_MS = 60_000;
+const LOST_DEVICE_BANNER_MS = 7 * 86_400_000;
 const TAB_LABELS = {
   herds: translate("Herds"),
   animals: translate("Animals"),
@@ -37,11 +38,12 @@ export function createRanchPage(session, ranchId) {
     const canEdit = hasRole(session.identity, "farmer");
     const store = new RanchStore(api, ranchId, signal, onChange);
     const map = new RanchMap(signal, canEdit && buildLink("paddock-import"));
-    const load = () => api.listAll(["destinations"]);
-    const destinationPoller = hasRole(session.identity, "owner")
-      ? new Poller({ load, intervalMs: DESTINATION_POLL_INTERVAL_MS, signal, onChange })
-      : null;
-    return { session, api, store, map, buildLink, canEdit, destinationPoller };
+    const startOwnerPoller = (collection) =>
+      hasRole(session.identity, "owner")
+        ? new Poller({ load: () => api.listAll([collection]), intervalMs: BANNER_POLL_INTERVAL_MS, signal, onChange })
+        : null;
+    const [destinationPoller, memberPoller] = ["destinations", "people"].map(startOwnerPoller);
+    return { session, api, store, map, buildLink, canEdit, destinationPoller, memberPoller };
   }
   return new TabbedPage({
     tabLabels: TAB_LABELS,
@@ -66,7 +68,7 @@ function renderHeader(context) {
     count,
   });
   const releaseBanner = count > 0 && createElement("a.banner", { href: releaseHref }, releaseText);
-  return [topBar, releaseBanner, createFailureBanner(context)];
+  return [topBar, releaseBanner, createFailureBanner(context), createLostDeviceBanner(context)];
 }
 
 function createFailureBanner({ destinationPoller, buildLink }) {
@@ -74,6 +76,13 @@ function createFailureBanner({ destinationPoller, buildLink }) {
   const ids = destinations.filter((each) => each.is_failing || each.is_withheld).map((each) => each.id);
   const text = translate("Notifications are not arriving: {names}", { names: formatNames(ids) });
   return ids.length > 0 && createElement("a.banner", { href: buildLink("notifications") }, text);
+}
+
+function createLostDeviceBanner({ memberPoller, buildLink }) {
+  const isRecent = (device) => Date.now() - Date.parse(device.revoked_elsewhere_at) < LOST_DEVICE_BANNER_MS;
+  const names = (memberPoller?.data ?? []).filter(({ devices }) => devices.some(isRecent)).map(({ name }) => name);
+  const text = translate("Another ranch revoked a device of {subject}", { subject: formatNames(names) });
+  return names.length > 0 && createElement("a.banner", { href: buildLink("people") }, text);
 }
 
 /** The staff switch on the cooperative's page, and a person with several ranches in a dialog. */

@@ -1,5 +1,3 @@
-import { createButton } from "../components.js";
-import { confirmAction } from "../dialogs.js";
 import { createElement } from "../dom.js";
 import { joinDetails } from "../format.js";
 import { translate } from "../i18n.js";
@@ -30,17 +28,4 @@ export function createTopBar({ session, store }, { title, detail, leading, actio
 function createLogo() {
   const src = import.meta.resolve("../../icon.svg");
   return createElement("img", { src, alt: "Cuesta", width: 32, height: 32 });
-}
-
-export function createSignOutButton(session, variant) {
-  const confirmSignOut = () =>
-    confirmAction({
-      title: translate("Sign out"),
-      explanation: translate(
-        "Every tab on this device signs out. To return, you need a token or a new invitation.",
-      ),
-      submitLabel: translate("Sign out"),
-      onConfirm: session.signOut,
-    });
-  return createButton(translate("Sign out"), confirmSignOut, variant);
 }

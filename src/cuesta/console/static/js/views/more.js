@@ -3,7 +3,7 @@
 import { createFacts, createList, createRow, createSection, createStack } from "../components.js";
 import { formatDateTime } from "../format.js";
 import { translate } from "../i18n.js";
-import { createSignOutButton } from "../pages/top-bar.js";
+import { createSignOutButton } from "../pages/sign-out.js";
 import { describeIdentity, hasRole } from "../roles.js";
 import { createIcon } from "../symbols.js";
 

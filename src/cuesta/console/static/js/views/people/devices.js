@@ -7,11 +7,13 @@ import {
   createRow,
   createStack,
   createViewHeader,
+  createWarning,
 } from "../../components.js";
 import { confirmAction } from "../../dialogs.js";
 import { patchChildren } from "../../dom.js";
-import { formatDateTime } from "../../format.js";
+import { formatDateTime, joinDetails } from "../../format.js";
 import { translate } from "../../i18n.js";
+import { confirmRevocation } from "./access-changes.js";
 import { showInvitation } from "./invitation.js";
 
 export const POLL_INTERVAL_MS = 5_000;
@@ -20,12 +22,9 @@ export function createDevicesView(context) {
   const { api } = context.session;
   const poller = context.startPoller(() => api.listAll(["identity", "devices"]), POLL_INTERVAL_MS);
   const content = createStack();
+  const explanation = translate("It is signed out at once, in all of its ranches.");
   const renderRow = (device) =>
-    createDeviceRow(context, device, ["identity", "devices", device.id], [
-      translate(
-        "That applies to the ranches of this device. In any other ranch it stays signed in until you accept a new invitation to that ranch here, or an owner there revokes it.",
-      ),
-    ]);
+    createDeviceRow(context, device, { path: ["identity", "devices", device.id], explanation });
   const update = () =>
     patchChildren(content, poller.data ? createList(poller.data.map(renderRow)) : createPlaceholder(poller));
   const addDevice = () => confirmNewDevice(context, { path: ["identity", "invitations"] });
@@ -37,8 +36,8 @@ export function createDevicesView(context) {
   return { element, update };
 }
 
-/** A DELETE of `path` revokes the device. `consequences` are further sentences for the confirmation. */
-export function createDeviceRow(context, device, path, consequences = []) {
+/** `revocation` is { path, explanation }, where a DELETE of `path` revokes the device. */
+export function createDeviceRow(context, device, revocation) {
   const formatTime = (timestamp) => ({ time: formatDateTime(timestamp, context.store.state.ranch ?? {}) });
   const isInvited = device.status === "invited";
   const name = device.device_name ?? (isInvited ? translate("Invitation link") : translate("Unnamed device"));
@@ -49,32 +48,25 @@ export function createDeviceRow(context, device, path, consequences = []) {
     return isInvited ? translate("Not accepted yet") : translate("No use recorded");
   }
 
-  const revokeDevice = () =>
-    confirmRevocation(context, translate("Revoke the access of {name}", { name }), path, [
-      translate("Its access here ends at once, and so does that of any device that was added from it."),
-      ...consequences,
-    ]);
-  return createRow({
+  const title = translate("Revoke the access of {name}", { name });
+  const revokeDevice = () => confirmRevocation(context, { title, ...revocation });
+  const row = createRow({
     title: name,
     details: [
       describeUse(),
+      joinDetails(...(device.ranch_names ?? []), device.has_other_ranches && translate("Other ranches")),
       translate("Added {time}", formatTime(device.created_at)),
       device.expires_at && translate("Access until {time}", formatTime(device.expires_at)),
     ],
     trailing: !device.is_current && createButton(translate("Revoke"), revokeDevice),
   });
-}
-
-export function confirmRevocation({ session, refreshData }, title, path, sentences) {
-  confirmAction({
-    title,
-    explanation: sentences.filter(Boolean).join(" "),
-    submitLabel: translate("Revoke"),
-    onConfirm: async (_, saveOnce) => {
-      await saveOnce(session.api, { method: "DELETE", path }, title);
-      await refreshData();
-    },
-  });
+  const warning =
+    device.revoked_elsewhere_at &&
+    translate(
+      "Another ranch revoked this device ({time}). If it is lost, revoke it here too.",
+      formatTime(device.revoked_elsewhere_at),
+    );
+  return [row, warning && createWarning(warning)];
 }
 
 /** `request` creates the invitation. */

@@ -6,6 +6,7 @@ import {
   createButtonRow,
   createCardHeader,
   createEmptyState,
+  createHint,
   createList,
   createPlaceholder,
   createStack,
@@ -17,7 +18,8 @@ import { joinDetails } from "../../format.js";
 import { createField, createNameField, createRadioGroup, createSelect } from "../../forms.js";
 import { translate } from "../../i18n.js";
 import { ROLE_LABELS } from "../../roles.js";
-import { confirmNewDevice, confirmRevocation, createDeviceRow, POLL_INTERVAL_MS } from "./devices.js";
+import { confirmAccessChange, confirmRevocation, createAccessWarning, fetchWarnings } from "./access-changes.js";
+import { confirmNewDevice, createDeviceRow, POLL_INTERVAL_MS } from "./devices.js";
 import { showInvitation } from "./invitation.js";
 
 const ACCESS_DAY_COUNTS = [1, 7, 30, 90, 365];
@@ -46,12 +48,11 @@ function createGroupView(context, group) {
   const loadPeople = () => context.session.api.listAll([...group.path, "people"]);
   const poller = context.startPoller(loadPeople, POLL_INTERVAL_MS);
   const content = createStack();
-  context.destinationPoller?.refresh();
 
   function update() {
     if (!poller.data) return patchChildren(content, createPlaceholder(poller));
-    const allDevices = poller.data.flatMap((person) => person.devices);
-    const cards = poller.data.map((person) => createPersonCard(context, group, person, allDevices));
+    if (context.memberPoller) context.memberPoller.data = poller.data; // The page's banner shows these too.
+    const cards = poller.data.map((person) => createPersonCard(context, group, person));
     patchChildren(content, cards.length ? cards : createEmptyState(translate("Nobody has access yet.")));
   }
 
@@ -63,36 +64,36 @@ function createGroupView(context, group) {
   return { element, update };
 }
 
-function createPersonCard(context, group, person, allDevices) {
+function createPersonCard(context, group, person) {
   const { identity } = context.session;
-  const isSelf = person.id === identity.person_id;
+  const ownAccesses = [identity, ...identity.ranches];
+  const isCurrent = (device) => ownAccesses.some((access) => access.token_id === device.id);
+  const isSelf = person.devices.some(isCurrent);
+  const explanation = translate(
+    "Its access here ends at once. If it has other ranches, it keeps them and their owners are told. {name} can end it everywhere under My devices.",
+    person,
+  );
   const rows = person.devices.map((device) =>
     createDeviceRow(
       context,
-      { ...device, is_current: device.id === identity.token_id },
-      [...group.path, "tokens", device.id],
-      listConsequences(context, person, [device], allDevices),
+      { ...device, is_current: isCurrent(device) },
+      { path: [...group.path, "tokens", device.id], explanation },
     ),
   );
-
-  function addDevice() {
-    const body = { name: person.name, role: person.role, expires_at: person.devices.at(-1).expires_at };
-    confirmNewDevice(context, { path: [...group.path, "invitations"], body });
-  }
-
-  function removePerson() {
-    const path = [...group.path, "people", person.id];
-    confirmRevocation(context, translate("Revoke the access of {name}", person), path, [
-      translate("{name} is signed out at once, and their open invitations stop working.", person),
-      ...listConsequences(context, person, person.devices, allDevices),
-    ]);
-  }
+  const addDevice = () =>
+    confirmNewDevice(context, { path: [...group.path, "invitations"], body: { person_id: person.id } });
+  const removePerson = () =>
+    confirmRevocation(context, {
+      title: translate("Revoke the access of {name}", person),
+      explanation: translate("{name} loses access here at once, on every device.", person),
+      path: [...group.path, "people", person.id],
+    });
 
   return createElement(
     "article.card",
     {},
     createCardHeader(person.name, joinDetails(ROLE_LABELS[person.role], isSelf && translate("You"))),
-    createList(rows),
+    rows.length ? createList(rows) : createHint(translate("Signed out on every device. Their notifications continue.")),
     !isSelf &&
       createButtonRow(
         createButton(translate("Add a device"), addDevice),
@@ -102,63 +103,23 @@ function createPersonCard(context, group, person, allDevices) {
   );
 }
 
-/** Return `devices` and, recursively, the devices of `person` that they added, except the caller's. */
-function includeAddedDevices(person, devices, callerTokenId) {
-  const ids = devices.map((device) => device.id);
-  const added = person.devices.filter(
-    (other) => ids.includes(other.created_by) && !ids.includes(other.id) && other.id !== callerTokenId,
-  );
-  return added.length ? includeAddedDevices(person, [...devices, ...added], callerTokenId) : devices;
-}
+function promptForRole(context, group, person) {
+  const options = { title: person.name, submitLabel: translate("Save") };
 
-/** Return sentences on what else ends, and on what does not, when `selectedDevices` of `person` are revoked. */
-function listConsequences({ session, destinationPoller }, person, selectedDevices, allDevices) {
-  const devices = includeAddedDevices(person, selectedDevices, session.identity.token_id);
-  const created = allDevices
-    .filter((other) => devices.some((device) => device.id === other.created_by))
-    .filter((other) => other.status === "active" && other.person_id !== person.id)
-    .filter((other) => other.id !== session.identity.token_id);
-  const listNames = (isInvited) =>
-    created
-      .filter((other) => Boolean(other.invitation_expires_at) === isInvited)
-      .map((other) => other.name)
-      .join(", ");
-  const listDestinations = (personId, isUnassigned = false) =>
-    (destinationPoller?.data ?? [])
-      .filter((destination) => destination.person_id === personId && devices.length === person.devices.length)
-      .filter((destination) => destination.is_unassigned === isUnassigned)
-      .map((destination) => destination.id)
-      .join(", ");
-  const [programs, people] = [false, true].map(listNames);
-  const own = listDestinations(person.id);
-  const shared = listDestinations(null);
-  const unassigned = listDestinations(null, true);
-  return [
-    programs && translate("The tokens that they created also stop working: {programs}.", { programs }),
-    people && translate("The people whom they invited keep their access: {people}.", { people }),
-    own && translate("Their notifications end: {own}.", { own }),
-    shared && translate("The ranch's shared notifications continue: {shared}.", { shared }),
-    unassigned &&
-      translate("These notifications are withheld until you assign them: {unassigned}.", { unassigned }),
-  ];
-}
-
-function promptForRole({ session, refreshData }, group, person) {
   async function saveRole(formData, saveOnce) {
-    const body = { role: formData.get("role") };
-    const request = { method: "PATCH", path: [...group.path, "people", person.id], body };
-    await saveOnce(session.api, request, translate("Save {name}", person));
-    await refreshData();
+    const role = formData.get("role");
+    const request = { method: "PATCH", path: [...group.path, "people", person.id], body: { role } };
+    const warnings = (await fetchWarnings(context.session.api, request)).filter(({ severity }) => severity !== "note");
+    if (warnings.length) {
+      const explanation = `${translate("Role")}: ${ROLE_LABELS[role]}`;
+      return confirmAccessChange(context, { ...options, explanation, request }, warnings.map(createAccessWarning));
+    }
+    await saveOnce(context.session.api, request, translate("Save {name}", person));
+    await context.refreshData();
   }
 
   confirmAction(
-    {
-      title: person.name,
-      explanation: translate("Tokens and open invitations that they created for others stop working."),
-      submitLabel: translate("Save"),
-      variant: "primary",
-      onConfirm: saveRole,
-    },
+    { ...options, variant: "primary", onConfirm: saveRole },
     createRadioGroup(translate("Role"), "role", group.roleOptions, person.role),
   );
 }
@@ -185,6 +146,7 @@ function promptForInvitation({ session, store, refreshData }, group) {
   confirmAction(
     {
       title: translate("Invite someone"),
+      explanation: translate("This adds a new person. For someone who is listed, choose Add a device."),
       submitLabel: translate("Create link"),
       variant: "primary",
       onConfirm: createInvitation,

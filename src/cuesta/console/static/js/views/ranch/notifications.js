@@ -1,4 +1,4 @@
-// Where the ranch's notifications go. The administrator adds destinations, and a farmer selects their events.
+// Where the ranch's notifications go. A manager adds destinations, and a farmer selects their events.
 
 import {
   createButton,
@@ -11,16 +11,24 @@ import {
   createPlaceholder,
   createStack,
   createViewHeader,
+  createWarning,
 } from "../../components.js";
 import { confirmAction, showDialog, showErrorDialog } from "../../dialogs.js";
-import { createElement, patchChildren } from "../../dom.js";
+import { createElement, patchChildren, setChildren } from "../../dom.js";
 import { EVENT_TYPES } from "../../event-types.js";
 import { formatDateTime, joinDetails } from "../../format.js";
-import { createChoice, createField, createIdField, createInputField, createSelect } from "../../forms.js";
+import {
+  createChoice,
+  createField,
+  createIdField,
+  createInputField,
+  createSelect,
+} from "../../forms.js";
 import { LANGUAGE, translate } from "../../i18n.js";
 import { describeIdentity, hasRole } from "../../roles.js";
 
 const PEOPLE_INTERVAL_MS = 30_000;
+const MAX_COUNTED_EVENTS = 1000;
 const SHARED_VALUE = "ranch";
 const LANGUAGE_NAMES = { en: "English", es: "Español" };
 
@@ -75,12 +83,15 @@ function createDestinationCard(context, destination) {
     {},
     createCardHeader(destination.id, joinDetails(getServiceName(destination), LANGUAGE_NAMES[destination.language])),
     createFacts([translate("Belongs to"), describeHolder(destination)]),
-    createDeliveryNotice(destination, context.store.state.ranch),
+    createDeliveryNotice(destination, context.store.state.ranch, hasRole(identity, "manager")),
     createHint(joinDetails(...labels) || translate("No events are selected.")),
     (isOwn || hasRole(identity, "owner")) &&
       createButtonRow(
         destination.is_unassigned &&
           createButton(translate("Assign"), () => promptForHolder(context, destination), "primary"),
+        hasRole(identity, "manager") &&
+          destination.has_access &&
+          createButton(translate("Change address"), () => promptForAddress(context, destination)),
         createButton(translate("Choose events"), () => promptForSubscription(context, destination)),
         destination.has_access &&
           createButton(translate("Send a test"), () => sendTestMessage(context, destination)),
@@ -93,12 +104,19 @@ function describeFailure({ label, failing_since: failingSince }, ranch) {
   return joinDetails(label, translate("Failing since {time}", { time: formatDateTime(failingSince, ranch) }));
 }
 
-function createDeliveryNotice(destination, ranch) {
+function describeUndelivered(count) {
+  if (count >= MAX_COUNTED_EVENTS) return translate("At least {count} alerts are waiting.", { count });
+  return count > 0 && translate("{count} alert is waiting.|{count} alerts are waiting.", { count });
+}
+
+function createDeliveryNotice(destination, ranch, isManager) {
+  const undelivered = describeUndelivered(destination.undelivered_count);
   if (destination.is_suspended) {
     return createNotice(
       "bad",
       translate("Suspended after a restore"),
       translate("Messages are kept until the administrator reinstates it."),
+      undelivered,
     );
   }
   if (!destination.has_access) {
@@ -107,16 +125,20 @@ function createDeliveryNotice(destination, ranch) {
   if (destination.is_withheld) {
     return createNotice(
       "bad",
-      translate("Alerts are sent without details"),
+      translate("Alerts are paused"),
       translate("This address may belong to someone who has left. Assign it, or delete it."),
+      undelivered,
     );
   }
   if (destination.failure_count) {
     return createNotice(
       "bad",
       translate("Messages are not arriving"),
-      ...destination.recipients.map((each) => each.failing_since && describeFailure(each, ranch)),
-      translate("They are kept and sent again."),
+      ...destination.recipients.map((recipient) => recipient.failing_since && describeFailure(recipient, ranch)),
+      undelivered,
+      isManager
+        ? translate("They are kept and sent again, also to a corrected address.")
+        : translate("They are kept and sent again. If the address is wrong, ask the cooperative to correct it."),
     );
   }
   if (destination.is_test_pending) return createNotice("waiting", translate("Sending a test…"));
@@ -176,12 +198,20 @@ function promptForSubscription({ api, refreshData, peoplePoller }, destination) 
   );
 }
 
+/** Devices tell two people apart who have one name and role. */
+function describePerson(person, people) {
+  const label = describeIdentity(person);
+  const hasNamesake = people.some((other) => other !== person && describeIdentity(other) === label);
+  const describeDevice = (device) => [device.device_name, formatDateTime(device.created_at, {})];
+  return joinDetails(label, ...(hasNamesake ? person.devices.flatMap(describeDevice) : []));
+}
+
 /** Only an owner has the list of `people`, and with it this field. */
 function createPersonField(people, destination) {
   if (!people) return null;
   const options = new Map([
     ["", ""],
-    ...people.map((person) => [person.id, describeIdentity(person)]),
+    ...people.map((person) => [person.id, describePerson(person, people)]),
     [SHARED_VALUE, translate("The whole ranch")],
   ]);
   const selectedValue = destination ? (destination.person_id ?? SHARED_VALUE) : "";
@@ -203,6 +233,10 @@ function createLanguageField(language) {
   );
 }
 
+function createUrlField() {
+  return createInputField(translate("Apprise URL or webhook address"), { name: "url", autocomplete: "off" });
+}
+
 function readUrl(formData) {
   const url = formData.get("url").trim();
   const emailAddress = url.match(/^(?:mailto:)?([^\s@:/]+@[^\s@/]+)$/i)?.[1];
@@ -217,31 +251,44 @@ function readUrl(formData) {
   return url;
 }
 
-function promptForDestination({ api, refreshData, peoplePoller }) {
-  const title = translate("Add destination");
+async function saveDestination({ api, refreshData }, id, body, saveOnce) {
+  const request = { method: "PUT", path: ["destinations", id], body };
+  const saved = await saveOnce(api, request, translate("Save {name}", { name: id }));
+  if (saved.webhook_secret) showWebhookSecret(saved);
+  await refreshData();
+}
 
-  async function saveDestination(formData, saveOnce) {
+function promptForAddress(context, { id }) {
+  confirmAction(
+    {
+      title: translate("New address of {id}", { id }),
+      explanation: translate("It gets the alerts that the former address has missed."),
+      submitLabel: translate("Save"),
+      variant: "primary",
+      onConfirm: (formData, saveOnce) =>
+        saveDestination(context, id, { url: readUrl(formData), replace: true }, saveOnce),
+    },
+    createUrlField(),
+  );
+}
+
+function promptForDestination(context) {
+  function addDestination(formData, saveOnce) {
     const body = { url: readUrl(formData), language: formData.get("language"), ...readPerson(formData) };
-    const saved = await saveOnce(
-      api,
-      { method: "PUT", path: ["destinations", formData.get("id").trim()], body },
-      title,
-    );
-    if (saved.webhook_secret) showWebhookSecret(saved);
-    await refreshData();
+    return saveDestination(context, formData.get("id").trim(), body, saveOnce);
   }
 
   confirmAction(
     {
-      title,
+      title: translate("Add destination"),
       explanation: translate("It receives every alert of this ranch."),
       submitLabel: translate("Save"),
       variant: "primary",
-      onConfirm: saveDestination,
+      onConfirm: addDestination,
     },
     createIdField(translate("Name")),
-    createInputField(translate("Apprise URL or webhook address"), { name: "url", autocomplete: "off" }),
-    createPersonField(peoplePoller.data),
+    createUrlField(),
+    createPersonField(context.peoplePoller.data),
     createLanguageField(LANGUAGE),
   );
 }
@@ -253,17 +300,28 @@ function showWebhookSecret({ id, webhook_secret: value }) {
   ]);
 }
 
-function confirmDeletion({ api, refreshData }, { id }) {
+function confirmDeletion({ api, refreshData }, { id, undelivered_count: undeliveredCount }) {
   const title = translate("Delete {name}", { name: id });
-  confirmAction({
-    title,
-    explanation: translate("It receives no more notifications."),
-    submitLabel: translate("Delete"),
-    onConfirm: async (_, saveOnce) => {
-      await saveOnce(api, { method: "DELETE", path: ["destinations", id] }, title);
-      await refreshData();
-    },
-  });
+  const discardRegion = createStack();
+
+  function offerDiscard(count) {
+    const label = translate("Discard the waiting alerts");
+    const choice = createChoice({ type: "checkbox", name: "discard", required: true }, label);
+    setChildren(discardRegion, createWarning(describeUndelivered(count)), choice);
+  }
+
+  async function deleteDestination(formData, saveOnce) {
+    const request = { method: "DELETE", path: ["destinations", id], query: { confirm_discard: formData.has("discard") } };
+    await saveOnce(api, request, title).catch((error) => {
+      if (error.code === "undelivered_events") offerDiscard(error.parameters.count);
+      throw error;
+    });
+    await refreshData();
+  }
+
+  if (undeliveredCount) offerDiscard(undeliveredCount);
+  const explanation = translate("It receives no more notifications.");
+  confirmAction({ title, explanation, submitLabel: translate("Delete"), onConfirm: deleteDestination }, discardRegion);
 }
 
 /** Every other service has a proper name. */
