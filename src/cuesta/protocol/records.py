@@ -46,6 +46,7 @@ class CollarRecord(Struct, frozen=True, gc=False):
     # collar can hold these.
     superseded: tuple[Assignment, ...] = ()
     herd_id: str = ""  # The id is empty for a retired collar.
+    is_retired: bool = False  # Such a collar is loaded only until it has confirmed an emergency release.
     # This was the ranch's plan time when the record was read. Moves up to this time are due.
     plan_time: float = 0.0
     # The time of a restore that lost the order of uplinks; 0 if a report is known to be from after it.

@@ -232,6 +232,7 @@ async def _build_records(
             assignments=get_assignments(pending),
             superseded=get_assignments(superseded.get(row["dev_eui"], ())),
             herd_id=intern(row["herd_id"]) if row["retired_at"] is None else "",
+            is_retired=row["retired_at"] is not None,
             plan_time=plan_time,
             held_fences=get_held_fences(held),
             unactivated_fences=list_unactivated_fences(row, held) if held else (),
