@@ -129,7 +129,7 @@ class Installation:
     async def remove_destination(self, name):
         with contextlib.suppress(NotFoundError):
             change = destinations.DestinationChange(self.ranch_id, name, "administrator")
-            await destinations.delete_destination(self.database, change)
+            await destinations.delete_destination(self.database, change, confirm_discard=True)
             self._removed_names.add(f"{self.ranch_id}/{name}")
 
     async def check_saved_destinations(self, known_values):
