@@ -103,6 +103,8 @@ class Radio:
         return True
 
     def _plan_burst(self, name, earliest_s):
+        if self._world.devices[name].membership is None:
+            return None
         firmware = self._world.devices[name].firmware
         return firmware.plan_burst(
             round(1000 * (self._world.epoch + earliest_s + (firmware.clock_offset_s or 0)))
