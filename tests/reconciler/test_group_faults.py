@@ -21,7 +21,7 @@ from tests.support.fences import KEY, create_paddock
 
 
 @pytest.fixture
-def herd():
+def herd(two_groups):
     herd = Herd()
     herd.run.advance(SETTLED_S)
     return herd

@@ -29,7 +29,7 @@ def test_first_burst_after_a_loss_of_gps_time_gets_unicast(dialect):
     assert {collar.record.confirmed_version for collar in herd.collars} == {1}
 
 
-def test_members_leave_a_group_that_no_gateway_can_serve():
+def test_members_leave_a_group_that_no_gateway_can_serve(two_groups):
     herd = Herd().advance(SETTLED_S - 1000)
     remove_gps(herd)
     assert all(herd.advance(SETTLED_S).list_labels())

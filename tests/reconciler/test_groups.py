@@ -8,12 +8,14 @@ import pytest
 from msgspec import structs
 
 from benchmarks.in_process import finish_run
-from cuesta.protocol.bursts import MAX_LISTEN_DELAY_MS, ROUNDS_PER_CYCLE
+from cuesta.lorawan.airtime import DataRate, compute_uplink_airtime_s
+from cuesta.protocol.bursts import BURST_SLOT_DURATIONS_MS, MAX_LISTEN_DELAY_MS, ROUNDS_PER_CYCLE
 from cuesta.protocol.capabilities import GROUP_CAPABILITIES
 from cuesta.protocol.fence import NO_FENCE, Assignment
 from cuesta.protocol.group_records import RanchGroups
 from cuesta.protocol.report import decode_report, encode_report
 from cuesta.protocol.shared_key_groups import build_leave_payload
+from cuesta.protocol.v3.collar import Protocol3Collar
 from cuesta.protocol.v3.group_frames import divide_message
 from cuesta.reconciler.groups.burst_layout import BurstLayout
 from cuesta.reconciler.groups.demand import GroupDemand
@@ -27,6 +29,7 @@ from cuesta.simulator.world.edit_plan import plan_edits
 from cuesta.simulator.world.layout import build_layout
 from tests.reconciler.harness import Ranch
 from tests.support.fences import KEY, build_payloads
+from tests.support.simulated_group import TRIANGLE
 from tests.support.world import load_small_scenario
 
 COLLAR_COUNT = 40
@@ -210,7 +213,7 @@ def test_group_stays_in_service_when_a_member_leaves(change):
 
 
 @pytest.mark.parametrize("change", ["new_key", "forgery_after_retirement"])
-def test_group_key_is_replaced_when_a_thief_can_have_it(change):
+def test_group_key_is_replaced_when_a_thief_can_have_it(change, two_groups):
     herd = Herd().advance(SETTLED_S)
     collar = herd.collars[0]
     state = herd.roster.get_state(herd.roster.members[collar.record.dev_eui])
@@ -240,7 +243,7 @@ def test_late_collar_takes_a_free_slot_of_an_existing_group():
         assert record.dev_euis[: len(previous.dev_euis)] == previous.dev_euis
 
 
-def test_split_herd_is_regrouped_while_its_old_groups_still_serve_it():
+def test_split_herd_is_regrouped_while_its_old_groups_still_serve_it(two_groups):
     herd = Herd()
     herd.run.advance(SETTLED_S)
     for collar in herd.collars[::2]:
@@ -321,3 +324,21 @@ def test_member_whose_uplink_must_stay_unanswered_gets_no_group_frame():
     assert demand.find_transfer(member, window_at)
     delivery.retry_at = collar.uplink_at + 1
     assert demand.find_transfer(member, window_at) is None
+
+
+@pytest.mark.parametrize("spreading_factor", range(7, 13))
+def test_receipt_fits_the_slot_of_a_burst(spreading_factor):
+    collar = Protocol3Collar("0" * 16, KEY)
+    for payload in build_payloads(Assignment(100_000, TRIANGLE), dev_eui=collar.dev_eui):
+        for _ in range(10):
+            collar.build_report((100, 100), 90)  # The details that are pending since boot are sent first.
+        collar.receive_downlink(payload, 0)
+    airtime_s = compute_uplink_airtime_s(len(collar.build_report((100, 100), 90)), DataRate(spreading_factor))
+    assert collar.flash.active.version
+    assert 1000 * airtime_s < BURST_SLOT_DURATIONS_MS[spreading_factor]
+
+
+def test_herd_whose_collars_are_heard_late_still_forms_few_groups():
+    herd = Herd("fleet.collar_count=100", "radio.frame_loss_probability=0.6").advance(-1)
+    assert len(herd.roster.members) > 90
+    assert len(herd.roster.groups) == 2

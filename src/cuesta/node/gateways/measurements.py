@@ -15,7 +15,7 @@ from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES
 from cuesta.reconciler.airtime.assumptions import STATISTICS_DELAY_S, Measurement
 from cuesta.reconciler.airtime.charges import Charges
 from cuesta.reconciler.airtime.ledger import AirtimeAccount
-from cuesta.reconciler.groups.coverage import select_group_window
+from cuesta.reconciler.groups.coverage import list_group_windows
 from cuesta.reconciler.links.windows import find_window
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.storage.connection.database import Database
@@ -117,7 +117,7 @@ def convert_log(
 ) -> Measurement:
     """The last entry counts as sent at `now`, so no error of the server's clock ends a charge early."""
     # Group frames bypass the server, so each frame that the statistics count in their sub-band may be one.
-    group_window = select_group_window(settings)
+    group_window = list_group_windows(settings)[-1]
     has_group_frames = has_broker and group_window.sub_band == sub_band
     if log is None or (has_group_frames and not hours):
         return Measurement(requested_at)

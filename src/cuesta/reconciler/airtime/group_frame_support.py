@@ -5,7 +5,9 @@ GPS time in an uplink proves no receiver: Basics Station also reports a time tha
 
 from msgspec import Struct
 
-_MAX_REFUSAL_COUNT = 3  # A single refusal is usually a conflict with another downlink.
+# Fewer refusals, or refusals within a shorter time, are usually conflicts with other downlinks.
+_MAX_REFUSAL_COUNT = 3
+_MIN_REFUSAL_DURATION_S = 60.0
 _REFUSAL_BLOCK_S = 120.0
 # A gateway's time counts as inexact once this many members in a row have missed this many of its test frames.
 _MAX_FAILED_MEMBER_COUNT = 12
@@ -17,6 +19,7 @@ class GroupFrameSupport(Struct, gc=False):
     has_gps_time: bool = False  # The gateway's latest reception had GPS time.
     _blocked_until: float = 0.0
     _refusal_count: int = 0  # This counts consecutive frames.
+    _first_refusal_at: float = 0.0
     _failed_member_count: int = 0
     _failed_frame_ids: frozenset[int] = frozenset()
 
@@ -25,7 +28,12 @@ class GroupFrameSupport(Struct, gc=False):
 
     def record_submission(self, is_refused: bool, now: float) -> None:
         self._refusal_count = self._refusal_count + 1 if is_refused else 0
-        if self._refusal_count >= _MAX_REFUSAL_COUNT:
+        if self._refusal_count == 1:
+            self._first_refusal_at = now
+        if (
+            self._refusal_count >= _MAX_REFUSAL_COUNT
+            and now >= self._first_refusal_at + _MIN_REFUSAL_DURATION_S
+        ):
             self._blocked_until = max(self._blocked_until, now + _REFUSAL_BLOCK_S)
 
     def record_test(self, downlink_id: int, has_passed: bool, now: float) -> None:

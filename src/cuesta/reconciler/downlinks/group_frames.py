@@ -94,9 +94,12 @@ class GroupFrames:
         self._tracker.schedule_write(downlink)
 
     def record_failure(self, event: DownlinkFailed) -> None:
-        """The Things Stack accepts a frame, and then reports if no gateway can transmit it."""
+        """The Things Stack accepts a frame, and then reports if no gateway can transmit it.
+
+        The frame keeps its slot, because the usual cause is a downlink that the backend has not counted.
+        """
         downlink = self._submitted.get(event.downlink_id or 0)
-        if downlink and downlink.apply_signal(Signal.REJECTED):
+        if downlink and downlink.apply_signal(Signal.FAILED):
             downlink.error = event.reason
 
     def record_results(self, now: float) -> None:

@@ -4,6 +4,7 @@ journal/group-delivery.md compares the alternatives.
 """
 
 from collections.abc import Sequence
+from functools import lru_cache
 from math import ceil
 from random import Random
 
@@ -20,7 +21,7 @@ from cuesta.protocol.bursts import (
 from cuesta.protocol.v3.membership import SEED_BITS, TIME_UNIT_MS
 from cuesta.reconciler.settings import DeliverySettings
 
-MAX_MEMBER_COUNT = 32
+MAX_MEMBER_COUNT = 64
 WINDOW_COUNT = 2  # The second window repeats a first fragment through another gateway.
 WINDOW_SPACING_MS = 1200  # The Things Stack needs more than a second between the frames of one session.
 MAX_MEMBERS_PER_SLOT = 3  # Every region has at least three uplink channels.
@@ -29,7 +30,7 @@ MAX_FRAME_DURATION_MS = 700  # This is the longest airtime of a group frame.
 _RX2_TIMEOUT_MS = 400  # An empty RX2 window has closed after this time at any data rate.
 _SPARE_FACTOR = 1.1  # A burst has room for a few later members, such as replaced collars.
 _MIN_PHASE_STEP_MS = 2000
-_TRANSFER_ROUND_COUNT = 3  # A typical transfer has two fragments and an acknowledgement.
+_TRANSFER_ROUND_COUNT = 4  # A typical transfer has three fragments and an acknowledgement.
 
 
 class BurstLayout:
@@ -77,22 +78,27 @@ class BurstLayout:
 
         The idle burst overlaps no other, if there is room. Among such phases, the best keeps the group's
         transfers clear of those of its own herd, which happen at the same time and use the same gateway.
+        Next, it avoids the bursts of other herds' transfers, which an emergency release makes simultaneous.
         """
         seed = neighbours[0].seed if neighbours else random.getrandbits(SEED_BITS)
         busy_mask = herd_mask = 0
         for start_ms, duration_ms in {(other.phase_ms, self._get_burst_ms(other)) for other in neighbours}:
             busy_mask |= _build_mask(start_ms, duration_ms)
+        polling_mask = 0
+        for other in neighbours:
+            polling_mask |= self._build_polling_mask(other, other.phase_ms)
         for other in herd_schedules:
             herd_mask |= _build_transfer_mask(other, other.phase_ms)
         burst_ms = self._get_burst_ms(schedule)
         herd_phases_ms = {other.phase_ms for other in herd_schedules}
 
-        def compute_cost(phase_ms: int) -> tuple[int, int, int]:
+        def compute_cost(phase_ms: int) -> tuple[int, int, int, int]:
             distances_ms = (abs(phase_ms - other_ms) for other_ms in herd_phases_ms)
             distance_ms = min((min(each, CYCLE_MS - each) for each in distances_ms), default=0)
             return (
                 (busy_mask & _build_mask(phase_ms, burst_ms)).bit_count(),
                 (herd_mask & _build_transfer_mask(schedule, phase_ms)).bit_count(),
+                (polling_mask & self._build_polling_mask(schedule, phase_ms)).bit_count(),
                 -distance_ms // (ROUND_MS // 2),
             )
 
@@ -106,6 +112,9 @@ class BurstLayout:
             )  # With one seed, the same collars would collide in every cycle.
         return structs.replace(schedule, seed=seed, phase_ms=phase_ms)
 
+    def _build_polling_mask(self, schedule: BurstSchedule, phase_ms: int) -> int:
+        return _build_rounds_mask(phase_ms, self._get_burst_ms(schedule))
+
     def _get_max_slot_count(self, spreading_factor: int) -> int:
         return max(self._max_burst_ms // BURST_SLOT_DURATIONS_MS[spreading_factor], 0)
 
@@ -116,9 +125,14 @@ class BurstLayout:
 def _build_transfer_mask(schedule: BurstSchedule, phase_ms: int) -> int:
     """Mark the bursts and windows of a transfer that starts with the idle burst at `phase_ms`."""
     last_window_ms = schedule.window_offset_ms + (schedule.window_count - 1) * schedule.window_spacing_ms
+    return _build_rounds_mask(phase_ms, last_window_ms + MAX_FRAME_DURATION_MS)
+
+
+@lru_cache(maxsize=16_384)
+def _build_rounds_mask(phase_ms: int, duration_ms: int) -> int:
     mask = 0
     for round_index in range(_TRANSFER_ROUND_COUNT):
-        mask |= _build_mask(phase_ms + round_index * ROUND_MS, last_window_ms + MAX_FRAME_DURATION_MS)
+        mask |= _build_mask(phase_ms + round_index * ROUND_MS, duration_ms)
     return mask
 
 

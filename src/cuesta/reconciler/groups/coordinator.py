@@ -208,10 +208,14 @@ class GroupCoordinator:
                 self._senders.pop(sender.state).release_reservations()
 
     def _start_sender(self, state: GroupState, now: float) -> GroupSender | None:
-        if state not in self._senders and self._is_enabled(now):
+        if (
+            state not in self._senders
+            and self._is_enabled(now)
+            and (window := self._links.find_window(state.group))
+        ):
             demand = GroupDemand(state, self.roster, self._backlog.by_collar)
             sender = self._senders[state] = GroupSender(
-                state, self.roster, demand, self._frames, self._links, now
+                state, self.roster, demand, self._frames, self._links, window, now
             )
             self.wakeup_at = (
                 0.0 if state.sessions.needs_lease(now) else min(self.wakeup_at, sender.decision_at)
@@ -226,7 +230,7 @@ class GroupCoordinator:
                 self._formation_at = min(self._formation_at, now + _FORMATION_DELAY_S)
             # A retired group is left at once, because each change of owner postpones the next one.
             return self._enrollment.build_setup(collar, None, now)
-        is_covered = self._links.is_covered(collar, now)
+        is_covered = self._links.is_covered(collar, now, member.membership.group)
         member.uncovered_since = inf if is_covered else min(member.uncovered_since, now)
         if not (is_enabled and member.suspended_until <= now < member.uncovered_since + _MAX_UNCOVERED_S):
             return self._enrollment.build_setup(collar, None, now)

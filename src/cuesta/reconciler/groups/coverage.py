@@ -2,12 +2,14 @@
 
 from collections.abc import Sequence
 from functools import lru_cache
+from math import inf
 from statistics import fmean
 
 from cuesta.lorawan.events import PathRank, Reception
 from cuesta.lorawan.regions import REGIONS
 from cuesta.lorawan.sensitivity import GATEWAY_SENSITIVITY_DBM
 from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES
+from cuesta.protocol.v3.membership import Group
 from cuesta.reconciler.airtime.gateways import GatewayTable
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.groups.burst_layout import MAX_FRAME_DURATION_MS
@@ -15,41 +17,74 @@ from cuesta.reconciler.links.windows import Window, find_window
 from cuesta.reconciler.settings import DeliverySettings
 
 MIN_COVERED_SUCCESS = 0.5  # A gateway covers a collar if its frames arrive with at least this probability.
+# A faster data rate must leave the weakest member this margin, for fading and for the herd's next paddocks.
+MIN_MARGIN_DB = 12.0
 
 _UNHEARD_DEFICIT_DB = 6.0  # A gateway that missed an uplink gets a weaker signal from it than from its peers.
 _STRONG_SNR_DB = 10.0  # With this ratio, the signal equals the RSSI.
 
 
 @lru_cache(maxsize=16)
-def select_group_window(settings: DeliverySettings) -> Window:
-    """Return the RX2 frequency at the fastest data rate that reaches every collar that a gateway can hear."""
+def list_group_windows(settings: DeliverySettings) -> list[Window]:
+    """List the data rates of the RX2 frequency, the fastest first.
+
+    The last one reaches every collar that a gateway can hear, or is the slowest with short frames.
+    """
     region = REGIONS[settings.region]
     weakest_uplink_dbm = GATEWAY_SENSITIVITY_DBM[region.max_uplink_spreading_factor]
-    channels = map(region.get_rx2_channel, sorted(GATEWAY_SENSITIVITY_DBM))
-    windows = [window for channel in channels if (window := find_window(settings, channel))]
-    max_airtime_s = MAX_FRAME_DURATION_MS / 1000
-    windows = [window for window in windows if window.compute_airtime_s(MAX_FRAGMENT_BYTES) <= max_airtime_s]
-    return next((window for window in windows if window.threshold_dbm <= weakest_uplink_dbm), windows[-1])
+    windows: list[Window] = []
+    for channel in map(region.get_rx2_channel, sorted(GATEWAY_SENSITIVITY_DBM)):
+        window = find_window(settings, channel)
+        if window and 1000 * window.compute_airtime_s(MAX_FRAGMENT_BYTES) <= MAX_FRAME_DURATION_MS:
+            windows.append(window)
+            if window.threshold_dbm <= weakest_uplink_dbm:
+                break
+    return windows
 
 
 class GroupLinks:
-    """Selects the gateways that can send group frames at a given time."""
+    """Selects the gateways and the data rates that can carry group frames at a given time."""
 
     def __init__(self, settings: DeliverySettings, gateways: GatewayTable) -> None:
-        self.window = select_group_window(settings)
         self.gateways = gateways
+        self._windows = list_group_windows(settings)
 
-    def is_covered(self, collar: CollarState, now: float) -> bool:
-        """Return whether one of the gateways that heard `collar` covers it."""
+    def select_window(self, collars: Sequence[CollarState]) -> Window:
+        """Return the fastest data rate with ample margin. It shortens each window that the members open."""
+        signals_dbm = (collar.receptions[0].signal_dbm if collar.receptions else -inf for collar in collars)
+        max_threshold_dbm = min(signals_dbm) - MIN_MARGIN_DB
+        return next(
+            (window for window in self._windows if window.threshold_dbm <= max_threshold_dbm),
+            self._windows[-1],
+        )
+
+    def find_window(self, group: Group) -> Window | None:
+        """Return None if the settings have changed, and no longer allow the group's channel."""
+        for window in self._windows:
+            if (window.frequency_hz, window.data_rate.spreading_factor) == (
+                group.frequency_hz,
+                group.spreading_factor,
+            ):
+                return window
+        return None
+
+    def is_covered(self, collar: CollarState, now: float, group: Group | None = None) -> bool:
+        """Return whether a gateway that heard `collar` covers it, in `group` or else at the slowest rate."""
+        window = self._get_window(group)
         return any(
-            self._is_usable(reception, now) and self.window.predict_success(reception) >= MIN_COVERED_SUCCESS
+            self._is_usable(reception, now) and window.predict_success(reception) >= MIN_COVERED_SUCCESS
             for reception in collar.receptions
         )
 
-    def build_coverage(self, collars: Sequence[CollarState], now: float) -> "Coverage":
+    def build_coverage(
+        self, collars: Sequence[CollarState], now: float, group: Group | None = None
+    ) -> "Coverage":
         receptions = (reception for collar in collars for reception in collar.receptions)
         gateway_ids = {reception.gateway_id for reception in receptions if self._is_usable(reception, now)}
-        return Coverage(self.window, collars, sorted(gateway_ids))
+        return Coverage(self._get_window(group), collars, sorted(gateway_ids))
+
+    def _get_window(self, group: Group | None) -> Window:
+        return (group and self.find_window(group)) or self._windows[-1]
 
     def _is_usable(self, reception: Reception, now: float) -> bool:
         support = self.gateways[reception.gateway_id].group_frames

@@ -27,6 +27,8 @@ UNHEARD_WEIGHT = 0.7
 UNICAST_LOSS = 0.15  # The probability that a member whose uplink got an answer still opens the group windows.
 MISS_WEIGHT = 0.5  # Each miss beyond MAX_MISS_COUNT multiplies the value of a frame by this factor.
 MAX_PROMPT_COUNT = 2
+# Slower bursts fill the channels, so repeated receipts would collide with more than they recover.
+MAX_PROMPTED_SPREADING_FACTOR = 10
 MAX_UNICAST_MEMBER_COUNT = 2  # For so few members, unicast is both shorter and cheaper.
 _MAX_SILENCE_S = 12 * CYCLE_S
 _TIMESTAMP_TOLERANCE_S = 5.0
@@ -46,6 +48,8 @@ class GroupDemand:
     def __init__(self, state: GroupState, roster: Roster, deliveries: Mapping[str, Delivery]) -> None:
         self._state = state
         self._deliveries = deliveries
+        is_fast = state.group.schedule.slot_spreading_factor <= MAX_PROMPTED_SPREADING_FACTOR
+        self._max_prompt_count = MAX_PROMPT_COUNT if is_fast else 0
         self._messages = GroupMessages(state, roster, deliveries)
         self._transfers: dict[str, MemberTransfer] = {}  # The key is the DevEUI.
 
@@ -121,10 +125,14 @@ class GroupDemand:
             return UNICAST_LOSS if transfer.delivery.waiting_reason is WaitingReason.DOWNLINK_QUEUED else 1.0
         has_recent_frame = round_index - 1 in transfer.sent_rounds
         if round_index % ROUNDS_PER_CYCLE == 0:
-            if not has_recent_frame:  # A member with a part of a message would have been heard by now.
-                transfer.sent_rounds, transfer.unheard_count = frozenset(), min(transfer.unheard_count, 1)
+            if not has_recent_frame:
+                # A member that was sent every fragment gets further prompts. Any other starts again.
+                missing_count = self.count_missing_fragments(transfer)
+                kept_count = len(transfer.sent_rounds) + missing_count if missing_count <= 0 else 0
+                transfer.sent_rounds = frozenset(sorted(transfer.sent_rounds)[:kept_count])
+                transfer.unheard_count = min(transfer.unheard_count, 1)
         elif not (has_recent_frame or transfer.is_polling) or (
-            self.count_missing_fragments(transfer) <= -MAX_PROMPT_COUNT
+            self.count_missing_fragments(transfer) <= -self._max_prompt_count
         ):
             return 0.0
         transfer.unheard_count += 1

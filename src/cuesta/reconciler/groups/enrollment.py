@@ -32,7 +32,8 @@ class Enrollment:
         attempts = self._attempts.get(dev_eui)
         if attempts is None or attempts.membership != membership:
             attempts = self._attempts[dev_eui] = _Attempts(membership)
-        if now < attempts.retry_at:
+        # A small report can omit the label, although the set-up has arrived.
+        if now < attempts.retry_at or (attempts.count and collar.duration_without_status_s):
             return None
         if not collar.is_protocol_3:  # Its group has a shared key.
             return build_leave_payload(collar.record.key, dev_eui)

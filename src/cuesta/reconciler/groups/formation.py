@@ -5,7 +5,7 @@ from collections.abc import Generator, Iterator
 from itertools import islice
 from math import ceil
 from random import Random
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
@@ -17,9 +17,10 @@ from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.groups.burst_layout import BurstLayout
 from cuesta.reconciler.groups.coverage import GroupLinks
 from cuesta.reconciler.groups.roster import GroupState, Roster
+from cuesta.reconciler.links.windows import Window
 from cuesta.reconciler.settings import DeliverySettings
 
-WINDOW_TOLERANCE_MS = 20
+WINDOW_TOLERANCE_MS = 22  # A clock error of 20 ms, its drift until the window, and 1 ms for the gateway
 
 _MAX_NEW_GROUP_COUNT = 16  # This applies to one regrouping.
 _MAX_BATCH_COLLAR_COUNT = 1024  # This bounds the duration of one step.
@@ -27,6 +28,7 @@ _MAX_BATCH_COLLAR_COUNT = 1024  # This bounds the duration of one step.
 _MIN_LIFETIME_S = 6 * 3600.0
 # This fraction of the members must still share a herd, a gateway and a slot length.
 _MIN_FITTING_FRACTION = 0.75
+_MAX_GROWTH = 1.0  # Groups keep up to this many slots per member for the collars that were not heard yet.
 _SMALL_MEMBER_COUNT = 8
 _MAX_SMALL_GROUP_COUNT = 2  # A herd with more small groups has them merged.
 
@@ -35,13 +37,21 @@ _Result = TypeVar("_Result")
 _Steps = Generator[None, None, _Result]
 
 
+class _Partition(NamedTuple):
+    """The members of a new group, and what their latest uplinks required. Later ones may arrive meanwhile."""
+
+    collars: list[CollarState]
+    capacity: int
+    slot_spreading_factor: int
+    window: Window
+
+
 class Formation:
     def __init__(self, settings: DeliverySettings, roster: Roster, links: GroupLinks) -> None:
         # This is the queue address of the latest uplink. It identifies the server's application.
         self.queue_address = ""
         self._roster = roster
         self._links = links
-        self._window = links.window
         self._layout = BurstLayout(settings)
 
     def can_join(self, collar: CollarState, now: float) -> bool:
@@ -87,8 +97,7 @@ class Formation:
         return (collar for collar in collars if collar and collar.record.herd_id)
 
     def _is_usable(self, state: GroupState) -> bool:
-        channel = self._window.frequency_hz, self._window.data_rate
-        return state.sessions.channel == channel
+        return self._links.find_window(state.group) is not None
 
     def _has_disclosed_key(self, state: GroupState) -> bool:
         """A thief can have a member that needed a new key, or one that has left while frames are forged.
@@ -134,7 +143,7 @@ class Formation:
     def _fits_radio(self, state: GroupState, collars: list[CollarState], now: float) -> bool:
         # One spreading factor more only overlaps the next slot, which has another channel.
         max_spreading_factor = state.group.schedule.slot_spreading_factor + 1
-        covered = self._links.build_coverage(collars, now).select_best_covered()
+        covered = self._links.build_coverage(collars, now, state.group).select_best_covered()
         fitting_count = sum(collar.spreading_factor <= max_spreading_factor for collar in covered)
         return fitting_count >= _MIN_FITTING_FRACTION * len(collars)
 
@@ -159,7 +168,9 @@ class Formation:
                 and not (collar.status and collar.status.group_label == record.group.label)
             ]
             if candidates and (
-                added := self._links.build_coverage(members, now).select_best_covered(candidates)[:free_count]
+                added := self._links.build_coverage(members, now, record.group).select_best_covered(
+                    candidates
+                )[:free_count]
             ):
                 dev_euis = tuple(collar.record.dev_eui for collar in added)
                 ungrouped[:] = [collar for collar in ungrouped if collar.record.dev_eui not in dev_euis]
@@ -186,15 +197,13 @@ class Formation:
                 herd_collars.sort(key=lambda each: each.receptions[0].gateway_id if each.receptions else "")
             candidates = (collar for collar in herd_collars if self.can_join(collar, now))
             batch = list(islice(candidates, _MAX_BATCH_COLLAR_COUNT))
-            # A later uplink can change a spreading factor, on which the size of its partition depends.
-            partitions = [
-                (collars, collars[0].spreading_factor) for collars in self._partition_herd(batch, now)
-            ]
-            for collars, spreading_factor in partitions:
+            unheard_count = sum(collar.may_announce_capabilities for collar in herd_collars)
+            growth_factor = 1 + min(unheard_count / max(len(batch), 1), _MAX_GROWTH)
+            for partition in list(self._partition_herd(batch, growth_factor, now)):
                 yield
-                other_records = kept_records + new_records
+                collars = partition.collars
                 record = GroupRecord(
-                    group=self._create_group(collars, spreading_factor, other_records, gateway_ids, random),
+                    group=self._create_group(partition, kept_records + new_records, gateway_ids, random),
                     dev_euis=tuple(collar.record.dev_eui for collar in collars),
                     key_digests=_compute_key_digests(collars),
                     queue_address=self.queue_address,
@@ -224,19 +233,23 @@ class Formation:
             yield
         return ungrouped_by_herd
 
-    def _partition_herd(self, collars: list[CollarState], now: float) -> Iterator[list[CollarState]]:
-        """Yield the fewest groups of similar size that each share a gateway. The slowest member is first."""
+    def _partition_herd(
+        self, collars: list[CollarState], growth_factor: float, now: float
+    ) -> Iterator[_Partition]:
+        """Yield the fewest groups of similar size that each share a gateway."""
         while covered := self._links.build_coverage(collars, now).select_best_covered():
             covered_dev_euis = {collar.record.dev_eui for collar in covered}
             collars = [collar for collar in collars if collar.record.dev_eui not in covered_dev_euis]
             covered.sort(key=lambda collar: -collar.spreading_factor)
             while covered:
-                group_count = ceil(
-                    len(covered) / self._layout.get_max_member_count(covered[0].spreading_factor)
-                )
+                max_member_count = self._layout.get_max_member_count(covered[0].spreading_factor)
+                group_count = ceil(growth_factor * len(covered) / max_member_count)
                 member_count = ceil(len(covered) / group_count)
-                yield covered[:member_count]
-                covered = covered[member_count:]
+                members, covered = covered[:member_count], covered[member_count:]
+                capacity = ceil(growth_factor * member_count)
+                yield _Partition(
+                    members, capacity, members[0].spreading_factor, self._links.select_window(members)
+                )
 
     def _collect_gateway_ids(self) -> _Steps[dict[str, set[str]]]:
         """Return the gateways that hear each herd, by herd id."""
@@ -249,12 +262,12 @@ class Formation:
 
     def _create_group(
         self,
-        collars: list[CollarState],
-        spreading_factor: int,
+        partition: _Partition,
         other_records: list[GroupRecord],
         gateway_ids: dict[str, set[str]],
         random: Random,
     ) -> Group:
+        collars, capacity, spreading_factor, window = partition
         herd_id = collars[0].record.herd_id
         neighbour_schedules, herd_schedules = [], []
         for record in other_records:
@@ -263,15 +276,15 @@ class Formation:
                 neighbour_schedules.append(record.group.schedule)
             if other_herd_id == herd_id:
                 herd_schedules.append(record.group.schedule)
-        schedule = self._layout.build_schedule(spreading_factor, len(collars))
+        schedule = self._layout.build_schedule(spreading_factor, capacity)
         schedule = self._layout.place_burst(schedule, neighbour_schedules, herd_schedules, random)
         return Group(
             label=self._choose_label(collars, random),
             address=random.getrandbits(32),
             key=random.randbytes(KEY_BYTES),
             schedule=schedule,
-            frequency_hz=self._window.frequency_hz,
-            spreading_factor=self._window.data_rate.spreading_factor,
+            frequency_hz=window.frequency_hz,
+            spreading_factor=window.data_rate.spreading_factor,
             tolerance_ms=WINDOW_TOLERANCE_MS,
         )
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from cuesta.protocol.bursts import ROUND_MS
-from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PollHint
+from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES
 from cuesta.protocol.v3.group_frames import FRAGMENT_INDEX_COUNT, build_prompt_payload
 from cuesta.reconciler.groups.coverage import Coverage
 from cuesta.reconciler.groups.demand import Need
@@ -23,7 +23,7 @@ class FrameChoice(NamedTuple):
     needs: list[Need]
 
 
-def choose_frame(needs: Sequence[Need], round_index: int, hint: PollHint) -> FrameChoice | None:
+def choose_frame(needs: Sequence[Need], round_index: int) -> FrameChoice | None:
     """Return the frame that saves the members the most time."""
     by_message: dict[OutgoingMessage, list[Need]] = defaultdict(list)
     for need in needs:
@@ -31,7 +31,7 @@ def choose_frame(needs: Sequence[Need], round_index: int, hint: PollHint) -> Fra
     choices = (
         choice
         for message, sharing in by_message.items()
-        for choice in _iterate_choices(message, sharing, round_index, hint)
+        for choice in _iterate_choices(message, sharing, round_index)
     )
     return max(choices, key=lambda choice: sum(map(_get_stake_s, choice.needs)), default=None)
 
@@ -46,22 +46,20 @@ def predict_gain_s(coverage: Coverage, needs: Sequence[Need], gateway_id: str) -
     return sum(_get_stake_s(need) * predict_arrival(coverage, need, gateway_id) for need in needs)
 
 
-def _iterate_choices(
-    message: OutgoingMessage, needs: list[Need], round_index: int, hint: PollHint
-) -> Iterator[FrameChoice]:
+def _iterate_choices(message: OutgoingMessage, needs: list[Need], round_index: int) -> Iterator[FrameChoice]:
     """An addressed fragment also prompts members that have finished. Without room, a prompt is separate."""
     data_needs = [need for need in needs if need.needs_data]
     prompt_needs = [need for need in needs if not need.needs_data]
     fragment_index = (round_index - message.first_round) % FRAGMENT_INDEX_COUNT
     if prompt_needs or message.needs_address:
-        payload = message.divided.build_payload(fragment_index, hint, _build_bitmap(needs))
+        payload = message.divided.build_payload(fragment_index, addressed_bitmap=_build_bitmap(needs))
         if len(payload) <= MAX_FRAGMENT_BYTES:
             yield FrameChoice(payload, needs)
             return
     if data_needs:
-        yield FrameChoice(message.divided.build_payload(fragment_index, hint), data_needs)
+        yield FrameChoice(message.divided.build_payload(fragment_index), data_needs)
     if prompt_needs:
-        payload = build_prompt_payload(message.divided.message_id, _build_bitmap(prompt_needs), hint)
+        payload = build_prompt_payload(message.divided.message_id, _build_bitmap(prompt_needs))
         yield FrameChoice(payload, prompt_needs)
 
 

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from cuesta.lorawan.multicast import MIN_LEAD_TIME_S, MulticastFrame
 from cuesta.protocol.bursts import ROUNDS_PER_CYCLE, GroupWindow
-from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PORT, PollHint
+from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PORT
 from cuesta.protocol.v3.group_frames import TEST_FRAME_PAYLOAD
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.group_frames import GroupFrames
@@ -21,9 +21,11 @@ from cuesta.reconciler.groups.demand import GroupDemand, Need
 from cuesta.reconciler.groups.frame_choice import choose_frame, predict_arrival, predict_gain_s
 from cuesta.reconciler.groups.member_transfer import MemberTransfer
 from cuesta.reconciler.groups.roster import GroupState, Member, Roster
+from cuesta.reconciler.links.windows import Window
 
 MIN_GAIN_S = 10.0  # A frame must be expected to save this much waiting.
 MEMBERS_PER_RESERVED_ROUND = 3
+MIN_REPEATED_MEMBER_COUNT = 12  # For so many members, the repetition of a first fragment is reserved too.
 MAX_RESERVED_ROUND_COUNT = 4
 DECISION_LEAD_S = MIN_LEAD_TIME_S + 1.0  # The extra second lets a busy node be late.
 _MAX_BURST_AGE_S = 20.0
@@ -44,6 +46,7 @@ class GroupSender:
         demand: GroupDemand,
         frames: GroupFrames,
         links: GroupLinks,
+        window: Window,
         now: float,
     ) -> None:
         self.state = state
@@ -52,13 +55,10 @@ class GroupSender:
         self._roster = roster
         self._frames = frames
         self._links = links
-        self._window = links.window
+        self._window = window
         self._schedule = state.group.schedule
-        # A lost receipt costs four minutes. Where slots are scarce, a second one would collide with others.
-        self._hint = PollHint(acknowledgement_count=2 if self._schedule.members_per_slot == 1 else 1)
         self._queue_key = f"group-{state.group.address:08X}"
-        # These are the reservations of first windows, by round index.
-        self._reservations: dict[int, Downlink] = {}
+        self._reservations: dict[tuple[int, int], Downlink] = {}  # The key is the round and the window index.
         self._needs: list[Need] = []  # The earlier windows of this round have left these needs.
         self._untested: list[tuple[Member, CollarState]] = []
         self._last_frame: _SentFrame | None = None
@@ -80,27 +80,32 @@ class GroupSender:
         return (
             self.decision_at - now < _MAX_BURST_AGE_S
             and self.state.sessions.expects_frame_counter(self._windows[0])
-            and self._reserve_round(self._round_index, [collar], now)
+            and self._reserve_window((self._round_index, 0), [collar], now)
         )
 
     def reserve_rounds(self, now: float) -> bool:
         """Reserve the rounds in which members will await a fragment. Return whether any member does."""
-        waiting: dict[int, list[CollarState]] = {}
+        waiting: dict[tuple[int, int], list[CollarState]] = {}
         idle_round = self._round_index + -self._round_index % ROUNDS_PER_CYCLE
         transfers = self.demand.list_transfers(now)
+        idle_collars = []
         for transfer in transfers:
             if transfer.needs_unicast or self.demand.prefers_unicast(transfer):
                 continue
             is_polling = transfer.is_polling or self._round_index - 1 in transfer.sent_rounds
             first_round = self._round_index if is_polling else idle_round
             for offset in range(self.demand.count_missing_fragments(transfer)):
-                waiting.setdefault(first_round + offset, []).append(transfer.collar)
-        for round_index in self._reservations.keys() - waiting.keys():
-            self._frames.cancel_frame(self._reservations.pop(round_index))
-        for round_index, collars in waiting.items():
+                waiting.setdefault((first_round + offset, 0), []).append(transfer.collar)
+            if not (is_polling or transfer.sent_rounds):
+                idle_collars.append(transfer.collar)
+        if len(idle_collars) >= MIN_REPEATED_MEMBER_COUNT:
+            waiting[idle_round, 1] = idle_collars
+        for key in self._reservations.keys() - waiting.keys():
+            self._frames.cancel_frame(self._reservations.pop(key))
+        for key, collars in waiting.items():
             round_count = min(len(collars) // MEMBERS_PER_RESERVED_ROUND, MAX_RESERVED_ROUND_COUNT)
-            if round_index < self._round_index + round_count:
-                self._reserve_round(round_index, collars, now)
+            if key[0] < self._round_index + round_count:
+                self._reserve_window(key, collars, now)
         return bool(transfers)
 
     def fill_window(self, now: float) -> None:
@@ -109,7 +114,10 @@ class GroupSender:
         if self._last_frame and self._last_frame.downlink.error:
             self._revert_frame(self._last_frame)
         self._last_frame = None
-        if len(self._windows) == self._schedule.window_count - 1:
+        window_index = self._schedule.window_count - 1 - len(self._windows)
+        if reservation := self._reservations.pop((self._round_index, window_index), None):
+            self._frames.cancel_frame(reservation)  # Its capacity is now free for the best gateway's frame.
+        if window_index == 0:
             self._evaluate_burst(now)
         if window.start_ms / 1000 - now >= MIN_LEAD_TIME_S:
             self._last_frame = self._send_fragment(window, now) or self._send_test_frame(window, now)
@@ -138,8 +146,6 @@ class GroupSender:
             need.transfer.miss_count += 1
 
     def _evaluate_burst(self, now: float) -> None:
-        if reservation := self._reservations.pop(self._round_index, None):
-            self._frames.cancel_frame(reservation)  # Its capacity is now free for the best gateway's frame.
         self._needs = self.demand.list_needs(self._round_index, now)
         self._untested = [
             (member, collar)
@@ -152,7 +158,7 @@ class GroupSender:
 
     def _build_coverage(self, now: float) -> Coverage:
         collars = [collar for _, collar in self._roster.iterate_collars(self.state)]
-        return self._links.build_coverage(collars, now)
+        return self._links.build_coverage(collars, now, self.state.group)
 
     def _rank_gateways(self, collars: Sequence[CollarState], now: float) -> list[str]:
         """List the gateways that cover most of `collars`, the best first."""
@@ -163,19 +169,18 @@ class GroupSender:
         }
         return _rank_keys(counts, MIN_COVERED_SUCCESS * len(collars))
 
-    def _reserve_round(self, round_index: int, collars: Sequence[CollarState], now: float) -> bool:
-        reservation = self._reservations.get(round_index)
-        if reservation and not self._links.gateways[reservation.gateway_id or ""].group_frames.is_available(
-            now
+    def _reserve_window(self, key: tuple[int, int], collars: Sequence[CollarState], now: float) -> bool:
+        if reservation := self._reservations.get(key):
+            if self._links.gateways[reservation.gateway_id or ""].group_frames.is_available(now):
+                return True
+            self._frames.cancel_frame(self._reservations.pop(key))
+        round_index, window_index = key
+        window = self.state.group.list_windows(round_index)[window_index]
+        if downlink := self._reserve_frame(
+            self._rank_gateways(collars, now), window, MAX_FRAGMENT_BYTES, now
         ):
-            self._frames.cancel_frame(self._reservations.pop(round_index))
-        if round_index not in self._reservations:
-            window = self.state.group.list_windows(round_index)[0]
-            if downlink := self._reserve_frame(
-                self._rank_gateways(collars, now), window, MAX_FRAGMENT_BYTES, now
-            ):
-                self._reservations[round_index] = downlink
-        return round_index in self._reservations
+            self._reservations[key] = downlink
+        return downlink is not None
 
     def _reserve_frame(
         self, gateway_ids: Sequence[str], window: GroupWindow, payload_bytes: int, now: float
@@ -228,7 +233,7 @@ class GroupSender:
 
     def _send_fragment(self, window: GroupWindow, now: float) -> _SentFrame | None:
         self._needs = self.demand.filter_needs(self._needs, now)
-        choice = choose_frame(self._needs, self._round_index, self._hint)
+        choice = choose_frame(self._needs, self._round_index)
         if choice is None:
             return None
         coverage = self._build_coverage(now)
