@@ -19,11 +19,9 @@ MIN_WHOLE_REPORT_LIMIT_BYTES = 40  # The largest whole report without details an
 
 _STATUS_FIELDS = Format.ENFORCEMENT, Format.CONDITION, Format.STORED_VERSION
 _RECEIPT_FIELDS = Format.ACTIVE_RECEIPT, Format.STORED_RECEIPT
-_FIRST_FIELDS = Format.EPOCH, Format.CAPABILITIES, Format.ENFORCEMENT
+_FIRST_FIELDS = Format.EPOCH, Format.CAPABILITIES, Format.ENFORCEMENT, Format.AREA
 # The fields that can be pending, in the order in which small reports first send them.
-_FIELDS = tuple(
-    dict.fromkeys([*_FIRST_FIELDS, *sorted([*_STATUS_FIELDS, Format.AREA, *DETAILS, *_RECEIPT_FIELDS])])
-)
+_FIELDS = tuple(dict.fromkeys([*_FIRST_FIELDS, *sorted([*_STATUS_FIELDS, *DETAILS, *_RECEIPT_FIELDS])]))
 _ALWAYS_REFRESHED_FIELDS = Format.EPOCH, Format.ENFORCEMENT, *_RECEIPT_FIELDS
 _REFRESHED_FIELDS = tuple(field for field in sorted(_FIELDS) if field not in _ALWAYS_REFRESHED_FIELDS)
 
