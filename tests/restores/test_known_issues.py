@@ -19,6 +19,7 @@ async def test_escape_with_a_lost_report_after_a_restore_has_one_event(tmp_path)
         steps.WriteBackup(),
         steps.AdvanceTime(3600),
         steps.EscapeFence("c0", returns=False, is_delayed=False),
+        steps.RunPeriodicTasks(2500),  # A contact written after the restore would bring back the order.
         *([] if IS_CONTROL else [Restore([("empty", 0)])]),
         *(report, steps.SetCoverage(("c0",)), report, steps.SetCoverage(), report),
     ]
