@@ -37,6 +37,10 @@ exchange nothing.
 With eight hosts on loopback addresses, all were ready after 12 s. During a load of 600 uplinks a second, I killed a host of nodes and then the primary's, and
 started both again 25 s later. The run ended with every collar correct, and the database's samples continued on the new primary.
 
+Loopback hosts hid one fault. With six network namespaces, and the coordinator in a seventh, the report had no database figures and did not say so: PostgreSQL
+admits only the layout's hosts, and the sampler took the refusal for a failover. A run now checks the database first. In that run a host of nodes was cut off for 25 s.
+No webhook failed, and their p99 was 1.5 s in that phase.
+
 ## The clock
 
 Nodes on other hosts cannot share the fleet's fast clock. Their webhooks used to have its time all the same, so after ten minutes at 3.6 times the natural rate

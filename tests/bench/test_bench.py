@@ -79,6 +79,9 @@ async def test_a_running_cluster_is_reached_although_one_of_its_urls_is_down(tmp
         status, message = await run_bench(*options, **environment)
         assert status == 2
         assert "choose another --seed" in message
+        for database_url in (cluster.database.url.replace("@", "wrong@"), "not a URL"):
+            status, message = await run_bench(*options, **environment, CUESTA_DATABASE_URL=database_url)
+            assert (status, "cannot sample the database from this machine" in message) == (2, True), message
     ports.close()
 
 

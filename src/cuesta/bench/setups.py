@@ -20,6 +20,7 @@ from cuesta.bench.hosts.messages import GeneratorPlan, Host, StartGenerators, Ta
 from cuesta.bench.hosts.remote import RemoteHost
 from cuesta.bench.node_settings import FLEET_KEY_VARIABLE, build_node_environment
 from cuesta.bench.plan import RanchPlan, Target, Traffic, split_ranches
+from cuesta.bench.usage.database import check_database
 from cuesta.bench.usage.machine import MachineMonitor
 from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.cluster.network.ports import LOOPBACK_HOST
@@ -116,6 +117,8 @@ class RemoteSetup:
     async def open_testbed(
         self, ranches: list[RanchPlan], traffic: Traffic, generator_type: type[Generator]
     ) -> AsyncIterator[Testbed]:
+        if self.database_url:
+            await check_database(self.database_url)
         step = _plan_generators(ranches, traffic, self.queue_addresses, self.queue_key, self.fleet_key)
         plans: dict[str, list[GeneratorPlan]] = {}
         for plan in step.generators:

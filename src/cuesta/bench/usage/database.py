@@ -8,10 +8,12 @@ from dataclasses import dataclass
 from itertools import pairwise
 from typing import NamedTuple
 
+from cuesta.simulator.run.errors import SimulationError
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import StoreUnavailableError
 
 SAMPLE_INTERVAL_S = 0.2
+_CHECK_ATTEMPTS = 5
 _IDLE = "idle"
 
 # A role without privileges sees the wait events of its own sessions, which are those of the backend.
@@ -42,6 +44,20 @@ class DatabaseReport:
     mean_sessions: dict[str, float]
     wal_bytes_per_second: float
     commits_per_second: float
+
+
+async def check_database(url: str) -> None:
+    """Raise SimulationError if this machine cannot sample the database, whose figures would be missing."""
+    try:
+        async with Database(url, pool_size=1) as database:
+            for _ in range(_CHECK_ATTEMPTS - 1):
+                with contextlib.suppress(StoreUnavailableError):
+                    await database.poll(_SELECT_SAMPLE)
+                    return
+                await asyncio.sleep(SAMPLE_INTERVAL_S)
+            await database.poll(_SELECT_SAMPLE)
+    except (StoreUnavailableError, ValueError) as error:
+        raise SimulationError(f"cannot sample the database from this machine: {error}") from None
 
 
 async def sample_database(url: str, end_time: float) -> list[DatabaseSample]:
