@@ -117,20 +117,20 @@ def _check_enforced_version(world, ranch, name, entries, incidents, time_s):
     if not version or device.has_foreign_versions or "wrong_clock" in device.faults:
         return
     if "unknown_version" in device.faults and any(
-        (each["dev_eui"], each["kind"]) == (name, "unknown_fence")
-        and _is_in_period(ranch, each["started_at"], each["ended_at"], time_s)
-        for each in incidents
+        (incident["dev_eui"], incident["kind"]) == (name, "unknown_fence")
+        and _is_in_period(ranch, incident["started_at"], incident["ended_at"], time_s)
+        for incident in incidents
     ):
         return  # The proof says that a restore can have lost the fence.
     world.counts["enforced versions in proofs"] += 1
     world.counts["open fences in proofs"] += len(open_geometries := device.get_open_geometries(time_s))
     for kind, geometry in [
         ("enforced", device.geometries[version]),
-        *(("open", each) for each in open_geometries),
+        *(("open", geometry) for geometry in open_geometries),
     ]:
         listed = [entry for entry in entries if entry["dev_eui"] == name and entry["geometry"] == geometry]
         if not any(
-            _is_in_period(ranch, each["possible_from"], each["possible_until"], time_s) for each in listed
+            _is_in_period(ranch, entry["possible_from"], entry["possible_until"], time_s) for entry in listed
         ):
             detail = f"{name} enforced version {version} at {time_s} s, for which the proof has {listed}"
             raise MismatchError(f"proof omits the {kind} fence", detail)
@@ -169,13 +169,13 @@ def _check_escapes(ranch, subject, incidents, snapshots):
     for name, time_s in ranch.escapes:
         index = bisect(snapshots, time_s, key=attrgetter("now_s"))
         if not 0 < index < len(snapshots) or any(
-            name not in subject(each) for each in snapshots[index - 1 : index + 1]
+            name not in subject(snapshot) for snapshot in snapshots[index - 1 : index + 1]
         ):
             continue
         if not any(
-            (each["dev_eui"], each["kind"]) == (name, "escaped")
-            and _is_in_period(ranch, each["started_at"], each["ended_at"], time_s + 0.5)
-            for each in incidents
+            (incident["dev_eui"], incident["kind"]) == (name, "escaped")
+            and _is_in_period(ranch, incident["started_at"], incident["ended_at"], time_s + 0.5)
+            for incident in incidents
         ):
             raise MismatchError(
                 "proof omits an escape", f"{name} escaped at {time_s} s, but it has {incidents}"
@@ -185,7 +185,9 @@ def _check_escapes(ranch, subject, incidents, snapshots):
 def _check_incident_causes(world, incidents):
     for incident in incidents:
         uplinks = world.devices[incident["dev_eui"]].delivered_uplinks
-        if incident["kind"] == "escaped" and all(each.report.containment != "escaped" for each in uplinks):
+        if incident["kind"] == "escaped" and all(
+            uplink.report.containment != "escaped" for uplink in uplinks
+        ):
             raise MismatchError("proof has an escape that was never reported", str(incident))
 
 

@@ -27,10 +27,14 @@ def build_statement(
 ) -> Statement:
     assignments = defaultdict(list)
     previous_fences: defaultdict[str, list[tuple[int, Fence]]] = defaultdict(list)
-    for each in evidence.assignments:
-        fences = _list_stated_predecessors(each)
-        previous_fences[each.interval.edit_id] += ((each.interval.version, fence) for fence in fences)
-        assignments[each.interval.edit_id].append(ProofAssignment(**_describe_assignment(each, now)))
+    for assignment in evidence.assignments:
+        fences = _list_stated_predecessors(assignment)
+        previous_fences[assignment.interval.edit_id] += (
+            (assignment.interval.version, fence) for fence in fences
+        )
+        assignments[assignment.interval.edit_id].append(
+            ProofAssignment(**_describe_assignment(assignment, now))
+        )
     periods = [
         period._asdict() | {"started_at": period.started_at, "ended_at": _omit_future(period.ended_at, now)}
         for period in evidence.periods
@@ -87,10 +91,14 @@ def _describe_incident(part: AnimalIncident, now: float) -> dict[str, Any]:
 
 def _describe_features(features: Sequence[FeatureRecord], evidence: Evidence) -> list[dict[str, Any]]:
     points = {corner for edit in evidence.edits for ring in edit.fence.rings for corner in ring}
-    points.update((each.position[0], each.position[1]) for _, each in evidence.incidents if each.position)
+    points.update(
+        (incident.position[0], incident.position[1])
+        for _, incident in evidence.incidents
+        if incident.position
+    )
     return [
         {"kind": features[index].kind, "name": features[index].name, "shape": shape, "rings": rings}
-        for index, shape, rings in select_surroundings([each.geometry for each in features], points)
+        for index, shape, rings in select_surroundings([feature.geometry for feature in features], points)
     ]
 
 
@@ -128,7 +136,7 @@ def _list_covered_fences(receipt: ReceiptEvidence, handover: Handover) -> list[F
     if not receipt.has_handover:
         return []
     return [
-        each for each in handover.predecessors if receipt.previous_fingerprint in (None, each.fingerprint)
+        fence for fence in handover.predecessors if receipt.previous_fingerprint in (None, fence.fingerprint)
     ]
 
 

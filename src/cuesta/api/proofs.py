@@ -94,7 +94,7 @@ async def _select_language(
 ) -> Language:
     """Browsers list their languages in the order of preference."""
     accepted = re.findall(r"(?:^|,)\s*([a-z]+)", accept_language.lower())
-    return language or next((each for each in accepted if each in get_args(Language)), "en")
+    return language or next((code for code in accepted if code in get_args(Language)), "en")
 
 
 Subject = Annotated[ProofSubject, Depends(_parse_subject)]

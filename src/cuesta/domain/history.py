@@ -20,7 +20,7 @@ class Membership(NamedTuple):
     first_version: int
     last_version: int
     started_at: float
-    ended_at: float  # This is infinite while the membership lasts, like every end time in this module.
+    ended_at: float  # Infinite while the membership lasts, like every end time in this module.
 
 
 class Period(NamedTuple):
@@ -31,11 +31,11 @@ class Period(NamedTuple):
     animal_id: str | None
     herd_key: str | None
     herd_id: str | None
-    end_reason: EndReason | None  # This is None if only the cohort changed.
+    end_reason: EndReason | None  # None if only the cohort changed.
     memberships: tuple[Membership, ...]
     # The collar's next period, in any ranch, starts at this time. Until then it can be on this animal.
     reassigned_at: float
-    wearing: Span  # This includes the adjacent periods in which the collar was on the same animal.
+    wearing: Span  # Includes the adjacent periods in which the collar was on the same animal.
 
     @property
     def is_retired(self) -> bool:

@@ -12,15 +12,15 @@ from cuesta.geometry.surroundings import clip_to_box
 from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE, Point, convert_to_degrees, subtract_points
 from cuesta.schema.proof import ProofEdit, ProofFeature, ProofIncident, Statement
 
-# This assumes a sphere, which is accurate to 0.6% everywhere.
+# Assumes a sphere, which is accurate to 0.6% everywhere.
 _METRES_PER_GRID_UNIT = 111_195 / GRID_UNITS_PER_DEGREE
 _ASPECT_RATIO = 1.6
-_ZOOM_OUT_FACTOR = 1.6  # This is the view's size, relative to what it must show.
+_ZOOM_OUT_FACTOR = 1.6  # The view's size, relative to what it must show.
 _MIN_WIDTH_M = 100.0
 _MAX_LABEL_COUNT = 16
 _MAX_MARKED_ESCAPE_COUNT = 200
 _FENCE_COLOUR_COUNT = 6  # proof.css defines them.
-# This is the size of a label's character, as fractions of the view's width.
+# The size of a label's character, as fractions of the view's width.
 _CHARACTER_WIDTH, _CHARACTER_HEIGHT = 0.014, 0.035
 
 
@@ -50,7 +50,7 @@ class DrawnFence(NamedTuple):
 
 
 class MapView(NamedTuple):
-    transform: str  # This converts metres to percentages of the view's width.
+    transform: str  # Converts metres to percentages of the view's width.
     fences: list[DrawnFence]
     fence_labels: list[Label]
     previous_paths: list[str]
@@ -89,7 +89,7 @@ class MapDrawer:
     def build_layer_path(self, kind: str, shape: str) -> str:
         """Return the path data of all features of one `kind` and `shape`, which all views share."""
         suffix = {"point": "h0", "line": "", "polygon": "Z"}[shape]
-        features = (each for each in self._features if (each.kind, each.shape) == (kind, shape))
+        features = (feature for feature in self._features if (feature.kind, feature.shape) == (kind, shape))
         return " ".join(self._build_path(_orient_rings(feature), suffix) for feature in features)
 
     def build_view(self, edits: Sequence[ProofEdit], escapes: Sequence[ProofIncident] = ()) -> MapView:
@@ -103,7 +103,7 @@ class MapDrawer:
             if point
         ]
         points = [corner for fence in [*fences.values(), *previous_fences] for corner in fence[0]]
-        xs, ys = zip(*map(self._project_point, points + [each[2] for each in marked_points]), strict=True)
+        xs, ys = zip(*map(self._project_point, points + [marker[2] for marker in marked_points]), strict=True)
         extent = max(max(xs) - min(xs), (max(ys) - min(ys)) * _ASPECT_RATIO)
         width = max(extent * _ZOOM_OUT_FACTOR, _MIN_WIDTH_M)
         left, top = (min(xs) + max(xs) - width) / 2, (min(ys) + max(ys) - width / _ASPECT_RATIO) / 2
@@ -130,7 +130,7 @@ class MapDrawer:
                 for feature, point in self._place_labels(left, top, width)
             ],
             markers=[
-                create_label(kind, text, self._project_point(each)) for kind, text, each in marked_points
+                create_label(kind, text, self._project_point(point)) for kind, text, point in marked_points
             ],
             scale_bar_m=bar_m,
             scale_bar_width=round(100 * bar_m / width, 2),

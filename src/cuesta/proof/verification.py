@@ -60,8 +60,8 @@ def verify_receipts(statement: Statement, collar_keys: Mapping[str, Sequence[byt
     for edit in statement.edits:
         fence = Fence(tuple(tuple(ring) for ring in edit.rings))
         fingerprints = defaultdict(list)
-        for each in edit.handovers:
-            fingerprints[each.version].append(Fence(tuple(map(tuple, each.rings))).fingerprint)
+        for handover in edit.handovers:
+            fingerprints[handover.version].append(Fence(tuple(map(tuple, handover.rings))).fingerprint)
         for assignment in edit.assignments:
             keys = collar_keys.get(assignment.dev_eui, ())
             _verify_assignment(assignment, fence, fingerprints[assignment.version], keys)

@@ -74,11 +74,11 @@ class ProofEdit(ResponseModel):
 
     @property
     def is_cancelled(self) -> bool:
-        return bool(self.assignments) and all(each.withdrawn_at for each in self.assignments)
+        return bool(self.assignments) and all(assignment.withdrawn_at for assignment in self.assignments)
 
     @property
     def collar_count(self) -> int:
-        return len({each.dev_eui for each in self.assignments})
+        return len({assignment.dev_eui for assignment in self.assignments})
 
 
 class ProofPeriod(ResponseModel):

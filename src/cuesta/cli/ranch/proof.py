@@ -160,13 +160,15 @@ def _print_statement(statement: Statement, tag_count: int | None) -> None:
     for edit in statement.list_ordered_edits():
         print(_describe_edit(edit, statement))
     for edit, assignments in statement.list_uncertain_edits():
-        collar_count = len({each.dev_eui for each in assignments})
+        collar_count = len({assignment.dev_eui for assignment in assignments})
         versions = format_versions(assignments, edit)
         print(f"Version {versions} is uncertain. Collars that can have enforced it: {collar_count}.")
     for incident in statement.incidents:
         if incident.kind == "escaped":
             print(_describe_escape(incident))
-    for kind, count in Counter(each.kind for each in statement.incidents if each.kind != "escaped").items():
+    for kind, count in Counter(
+        incident.kind for incident in statement.incidents if incident.kind != "escaped"
+    ).items():
         print(f"{kind.replace('_', ' ').capitalize()} periods: {count}.")
     for span in statement.periods_without_collar:
         start, end = (f"{time:%Y-%m-%d %H:%M %Z}" for time in (span.started_at, span.ended_at))

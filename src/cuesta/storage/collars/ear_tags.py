@@ -7,7 +7,7 @@ from cuesta.domain.ear_tags import normalize_ear_tag
 from cuesta.storage.errors import ConflictError, InvalidInputError, NotFoundError
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
-# These are the periods of the ranch $1 that may have one of the ear tags $2. OFFSET 0 keeps each lookup an
+# The periods of the ranch $1 that may have one of the ear tags $2. OFFSET 0 keeps each lookup an
 # index scan: the statistics know nothing of a ranch that is being imported.
 TAGGED_PERIODS = """
     (SELECT DISTINCT build_ear_tag_key(tag) AS tag_key FROM unnest($2::text[]) AS tag) AS tags, LATERAL (
@@ -44,7 +44,7 @@ async def check_ear_tags(ranch: RanchSnapshot, new_tags: Mapping[str, str | None
     claimants: dict[str, str] = {}
     for dev_eui, tag in tags.items():
         key = normalize_ear_tag(tag)
-        others = [each for each in wearers.get(key, ()) if each not in new_tags]
+        others = [wearer for wearer in wearers.get(key, ()) if wearer not in new_tags]
         if (other := min(others, default=claimants.setdefault(key, dev_eui))) != dev_eui:
             message = f"collar {dev_eui} cannot have the ear tag {tag!r}: collar {other} has it"
             raise ConflictError(message, "ear_tag_in_use", animal_id=tag, dev_eui=other)

@@ -26,13 +26,13 @@ from cuesta.storage.errors import InvalidInputError
 from cuesta.storage.plans.versions import fetch_version_fences
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
-MAX_ENTRY_COUNT = 50_000  # This limits a proof's assignments, and separately its incidents.
+MAX_ENTRY_COUNT = 50_000  # Limits a proof's assignments, and separately its incidents.
 _MAX_REPORTS_PER_ENTRY = 8
 _MAX_VERSIONS_PER_ENTRY = 200  # Most versions of a plan that is often reissued are ruled out quickly.
 # Without a report of closed fences, a handover is traced back through this many confirmed versions.
 _MAX_LOOKBACK_COUNT = 32
 
-# This selects the lowest version that each collar can have had active or open at $3, and the times of its
+# Selects the lowest version that each collar can have had active or open at $3, and the times of its
 # next $4 confirmations after its end.
 _SELECT_BOUNDS = f"""
     SELECT dev_eui, CASE
@@ -69,7 +69,7 @@ _SELECT_REPORT_TIMES = """
     ) r LIMIT $4
 """
 
-# This selects the highest version of $2 whose first confirmation, in $3, shows a clock that is ahead.
+# Selects the highest version of $2 whose first confirmation, in $3, shows a clock that is ahead.
 _SELECT_LAST_EARLY_VERSION = f"""
     SELECT coalesce(max(version), 0) FROM unnest($2::integer[], $3::float8[]) AS c (version, confirmed_at)
     JOIN versions USING (version) WHERE ranch_id = $1 AND activate_at > confirmed_at + {EARLY_ACTIVATION_S}
@@ -110,7 +110,7 @@ class CollarHistory:
     settled_times: dict[int, float] = field(default_factory=dict)
     handover_versions: set[int] = field(default_factory=set)
     intervals: dict[int, Interval] = field(default_factory=dict)
-    # These are the earliest possible activation times, and the latest possible deactivation times.
+    # The earliest possible activation times, and the latest possible deactivation times.
     activation_times: dict[int, float] = field(default_factory=dict)
     deactivation_times: dict[int, float] = field(default_factory=dict)
 
@@ -154,7 +154,7 @@ async def fetch_histories(
         }
         await _add_report_times(ranch, loaded)
         await _add_activation_times(
-            ranch, loaded, [each for each in periods if each.dev_eui in loaded], start
+            ranch, loaded, [period for period in periods if period.dev_eui in loaded], start
         )
         await _add_deactivation_times(ranch, loaded.values())
         histories |= loaded
@@ -173,8 +173,8 @@ async def _add_report_times(ranch: RanchSnapshot, histories: Mapping[str, Collar
     rows = await ranch.connection.fetch(
         _SELECT_REPORT_TIMES,
         list(histories),
-        [each.first_version for each in histories.values()],
-        [each.loaded_until for each in histories.values()],
+        [history.first_version for history in histories.values()],
+        [history.loaded_until for history in histories.values()],
         _MAX_REPORTS_PER_ENTRY * (MAX_ENTRY_COUNT + 1),
     )
     check_entry_count(len(rows) // _MAX_REPORTS_PER_ENTRY)
@@ -207,10 +207,14 @@ async def _add_activation_times(
     lookup = await load_intervals(
         ranch,
         periods,
-        {version for each in histories.values() for version in (*each.confirmed_times, *each.stored_times)},
+        {
+            version
+            for history in histories.values()
+            for version in (*history.confirmed_times, *history.stored_times)
+        },
         start,
-        min(ranch.plan_time, max(each.loaded_until for each in histories.values())),
-        min(each.first_version for each in histories.values()),
+        min(ranch.plan_time, max(history.loaded_until for history in histories.values())),
+        min(history.first_version for history in histories.values()),
         await _fetch_last_early_version(ranch, histories.values()),
     )
     memberships = {dev_eui: lookup.list_retired_memberships(dev_eui) for dev_eui in histories}
@@ -225,7 +229,7 @@ async def _add_activation_times(
             intervals = sort_intervals(memberships[dev_eui])
             first_index = bisect_left(intervals, history.first_version, key=attrgetter("version"))
             end = min(history.loaded_until, ranch.plan_time)
-            intervals = [each for each in intervals[first_index:] if each.assigned_at <= end]
+            intervals = [interval for interval in intervals[first_index:] if interval.assigned_at <= end]
             version_count += len(intervals)
             check_entry_count(version_count // _MAX_VERSIONS_PER_ENTRY)
             times = find_earliest_activations(intervals, history.confirmed_times, history.stored_times)
@@ -236,14 +240,14 @@ async def _add_activation_times(
 
 async def _add_deactivation_times(ranch: RanchSnapshot, histories: Collection[CollarHistory]) -> None:
     fences = await fetch_version_fences(
-        ranch, {version for each in histories for version in each.activation_times}
+        ranch, {version for history in histories for version in history.activation_times}
     )
 
     def add_times() -> None:
-        for each in histories:
-            possible_versions = {version: fences[version] for version in each.activation_times}
-            each.deactivation_times = find_latest_deactivations(
-                possible_versions, each.confirmed_times, each.handover_versions, each.settled_times
+        for history in histories:
+            possible_versions = {version: fences[version] for version in history.activation_times}
+            history.deactivation_times = find_latest_deactivations(
+                possible_versions, history.confirmed_times, history.handover_versions, history.settled_times
             )
 
     await compute_in_transaction(ranch.connection, add_times)
@@ -265,7 +269,7 @@ async def load_intervals(
     all from `first_version` to `last_early_version`, because a clock that is ahead can have activated them.
     """
     query = "SELECT dev_eui, build_retired_cohort_id(dev_eui) FROM unnest($1::text[]) AS dev_eui"
-    rows = await ranch.connection.fetch(query, {each.dev_eui for each in periods if each.is_retired})
+    rows = await ranch.connection.fetch(query, {period.dev_eui for period in periods if period.is_retired})
     retired_cohort_ids = {row[0]: row[1] for row in rows}
     # A collar's retired cohort has the same id in every ranch.
     rows = await ranch.connection.fetch(
@@ -277,7 +281,7 @@ async def load_intervals(
             OR (version >= $5::float8 AND version <= $7)
         )
         """,
-        {each.cohort_id for period in periods for each in period.memberships}.union(
+        {membership.cohort_id for period in periods for membership in period.memberships}.union(
             retired_cohort_ids.values()
         ),
         required_versions,

@@ -66,7 +66,7 @@ class ReceiptEvidence(NamedTuple):
     received_at: float
     gateway_ids: list[str]
     has_handover: bool
-    # This is set if the tag covers only one fingerprint of the version's set of predecessors.
+    # Set if the tag covers only one fingerprint of the version's set of predecessors.
     previous_fingerprint: int | None
 
 
@@ -93,20 +93,23 @@ async def fetch_period_evidence(
     ranch: RanchSnapshot, periods: Sequence[Period], start: float, end: float
 ) -> Evidence:
     """Return what was due, stored, cancelled or possibly enforced in `periods` from `start` to `end`."""
-    periods = [each for each in periods if each.started_at <= end and each.ended_at > start]
-    end_times = {each.dev_eui: end for each in periods}
+    periods = [period for period in periods if period.started_at <= end and period.ended_at > start]
+    end_times = {period.dev_eui: end for period in periods}
     all_periods = await fetch_periods(ranch, "dev_eui = ANY ($2)", list(end_times))
     histories = await fetch_histories(ranch, all_periods, start, end_times)
     known_versions = {
-        version for each in histories.values() for version in (*each.activation_times, *each.stored_times)
+        version
+        for history in histories.values()
+        for version in (*history.activation_times, *history.stored_times)
     }
     lookup = await load_intervals(ranch, periods, known_versions, start, end)
     entries: list[_Entry] = []
     select_scheduled = cache(
         lambda memberships: {
             version
-            for version, each in lookup.get_intervals(memberships).items()
-            if each.was_due(start, end) or each.was_cancelled(start, min(end, memberships[-1].ended_at))
+            for version, interval in lookup.get_intervals(memberships).items()
+            if interval.was_due(start, end)
+            or interval.was_cancelled(start, min(end, memberships[-1].ended_at))
         }
     )
 
@@ -126,7 +129,7 @@ async def fetch_period_evidence(
             check_entry_count(len(entries))
 
     await compute_in_transaction(ranch.connection, select_entries)
-    edits = await fetch_edits(ranch, {each.interval.edit_id for each in entries})
+    edits = await fetch_edits(ranch, {entry.interval.edit_id for entry in entries})
     return Evidence(
         periods,
         sorted(edits.values(), key=lambda edit: (edit.version, edit.is_copy)),
@@ -166,7 +169,9 @@ async def fetch_edit_evidence(ranch: RanchSnapshot, edit_id: str) -> Evidence:
             history = histories[period.dev_eui]
             spans = history.list_possible_spans(period, now)
             versions = spans.keys() & edit_versions | required_versions[period.dev_eui] & own_intervals.keys()
-            versions.update(version for version, each in own_intervals.items() if each.was_due(0, now))
+            versions.update(
+                version for version, interval in own_intervals.items() if interval.was_due(0, now)
+            )
             for entry in reversed(_list_entries(period, versions, own_intervals, history, spans)):
                 required_versions[period.dev_eui].discard(entry.interval.version)
                 entries.append(entry._replace(interval=entry.interval._replace(edit_id=edit_id)))
@@ -178,7 +183,7 @@ async def fetch_edit_evidence(ranch: RanchSnapshot, edit_id: str) -> Evidence:
 
     await compute_in_transaction(ranch.connection, select_entries)
     return Evidence(
-        list(dict.fromkeys(each.period for each in entries)),
+        list(dict.fromkeys(entry.period for entry in entries)),
         [edit],
         await _add_receipts(ranch, entries),
         await fetch_period_incidents(ranch, incident_spans),
@@ -212,7 +217,7 @@ async def _fetch_edit_intervals(
     for period in periods:
         intervals = lookup.list_with_releases(period)
         intervals = {version: intervals[version] for version in edit_versions if version in intervals}
-        if any(each.edit_id == edit_id for each in intervals.values()):
+        if any(interval.edit_id == edit_id for interval in intervals.values()):
             assigned_dev_euis.add(period.dev_eui)
         if period.dev_eui in assigned_dev_euis:
             result[period] = intervals
@@ -238,8 +243,8 @@ def _list_entries(
 
 async def _add_receipts(ranch: RanchSnapshot, entries: Sequence[_Entry]) -> list[AssignmentEvidence]:
     dev_euis, versions = (
-        [each.period.dev_eui for each in entries],
-        [each.interval.version for each in entries],
+        [entry.period.dev_eui for entry in entries],
+        [entry.interval.version for entry in entries],
     )
     rows = await ranch.connection.fetch(_SELECT_RECEIPTS, ranch.ranch_id, dev_euis, versions)
     fences = await fetch_version_fences(ranch, set(versions))
@@ -247,9 +252,9 @@ async def _add_receipts(ranch: RanchSnapshot, entries: Sequence[_Entry]) -> list
         AssignmentEvidence(
             *entry,
             [
-                each
-                for each in map(ReceiptEvidence._make, receipts)
-                if each.received_at <= entry.period.reassigned_at
+                receipt
+                for receipt in map(ReceiptEvidence._make, receipts)
+                if receipt.received_at <= entry.period.reassigned_at
             ],
             replaced_at,
             fences[entry.interval.version].handover,

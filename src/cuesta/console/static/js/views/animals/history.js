@@ -64,7 +64,7 @@ export function createAnimalHistoryView(context, name) {
     );
   }
 
-  const collar = store.state.collars.find((each) => getAnimalName(each) === name);
+  const collar = store.state.collars.find((candidate) => getAnimalName(candidate) === name);
   const header = createViewHeader(
     translate("History of {name}", { name }),
     collar ? buildLink("animal", collar.dev_eui) : buildLink("animals"),

@@ -89,8 +89,8 @@ function createChangeRow(store, change) {
     title: getChangeName(change),
     details: [
       departedNames.length && describeDeparture(change.kind, { names: formatNames(departedNames) }),
-      ...selectOwn(change.fences).map((each) =>
-        joinDetails(describeFenceChange(each), describeAnimals(store, each.dev_euis)),
+      ...selectOwn(change.fences).map((fence) =>
+        joinDetails(describeFenceChange(fence), describeAnimals(store, fence.dev_euis)),
       ),
       ...listMoveGroups(added).map((group) => translate("Planned for {animals}: {names}", group)),
       rescheduled.length && translate("At a new time: {names}", listNames(rescheduled)),
