@@ -53,7 +53,7 @@ statistics. With one index lookup per tag, each of ten batches takes 0.8 to 1.2 
 | An open incident at each fitting, closed by the first report | Every contact write would have to look for one. |
 | **Record the gap between two reports if the collar changed its animal in it** | Chosen. |
 
-The last option is a silence with a threshold of zero. `contacts.refitted_at` marks the change, so the contact write needs
+The last option is a silence with a threshold of zero. `contacts.unknown_until` marks the change, so the contact write needs
 no further lookup. Clipping that one row to each animal gives both the old animal's last minutes and the new one's first.
 It costs one row for each fitting. An incident that a change of collar interrupts has `is_truncated`. Time without any
 collar belongs to the subject and not to a collar, so it is a list of its own.

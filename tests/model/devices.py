@@ -59,7 +59,7 @@ class Device:
         self.enforcements = [(0, 0)]  # Each pair is the time of an activation and its version.
         self.open_geometries = [(0, ())]  # Each pair is a time, and the fences that were open from then on.
         self.delivered_uplinks = []
-        self.webhook_times_s = []  # Each is the time of an uplink, and that of one of its webhooks.
+        self.webhook_times_s = []  # Each is the time of a report with a containment, and of its webhook.
         # These payloads were sent to this collar, lost or not. Each has its group, or else None.
         self.transmitted_payloads = []
         self.latest_uplink = None

@@ -70,7 +70,7 @@ def _check_snapshot(world, ranch, snapshot, statement, entries, names):
 
 
 def _check_unreported_time(world, ranch, name, incidents, snapshot):
-    """Nothing is known of an animal until the first report of the collar that it wears."""
+    """Nothing is known of an animal until the collar that it wears reports a containment."""
     fitted_s, time_s = snapshot.collars[name].fitted_s, snapshot.now_s
     webhook_times_s = world.devices[name].webhook_times_s
     if any(sent_s <= time_s and arrived_s > fitted_s for sent_s, arrived_s in webhook_times_s):

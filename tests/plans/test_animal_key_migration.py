@@ -12,7 +12,7 @@ from tests.support.api import HERD_ID, allocate_dev_euis
 REVERT_MIGRATION = """
     ALTER TABLE periods DROP animal_key;
     ALTER TABLE collars DROP animal_key;
-    ALTER TABLE contacts DROP refitted_at;
+    ALTER TABLE contacts DROP unknown_until;
     UPDATE periods SET end_reason = 'regrouped' WHERE end_reason = 'renamed';
     DELETE FROM incidents WHERE kind = 'unknown'
 """

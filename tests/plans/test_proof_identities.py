@@ -190,3 +190,20 @@ async def test_a_proof_of_format_3_still_verifies_and_prints():
     assert proof.statement.format == "cuesta-proof-3"
     for expected in ("Escapes: 1", "1 of 1 collars confirmed"):
         assert expected in render_page(proof)
+
+
+@pytest.mark.parametrize("is_reused", [False, True])
+async def test_reports_without_a_containment_end_no_unknown_period(farmer, collars, is_reused):
+    await farmer.send("DELETE", f"/collars/{collars[1]}")
+    new_collar = await replace_collar(farmer, "NZ-0", 10, collars[1] if is_reused else None)
+    query = {"animal_id": "NZ-0", "at": farmer.get_time(13 * MINUTE)}
+    await report_containment(farmer, new_collar, 11, None)
+    await report_containment(farmer, new_collar, 12, None)
+    for minute, containment, expected_end in [
+        (14, None, None),
+        (15, Containment.CONTAINED, 15),
+        (16, None, 15),
+    ]:
+        await report_containment(farmer, new_collar, minute, containment)
+        incidents = (await fetch_statement(farmer, **query))["incidents"]
+        assert list_spans(farmer, incidents, "kind") == [("unknown", 10, expected_end)]

@@ -20,7 +20,7 @@ from cuesta.storage.escapes.incidents import (
     record_delayed_unfenced_periods,
     update_unfenced_periods,
 )
-from cuesta.storage.escapes.wearers import select_own_reports
+from cuesta.storage.escapes.wearers import IS_REUSE, select_own_reports
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 
 _COPIED_COLUMNS = """
@@ -68,7 +68,7 @@ _UPSERT_CONTACTS = f"""
     ), written AS (
         INSERT INTO contacts AS stored (
             {_COPIED_COLUMNS}, longitude, latitude, uplink_order, containment, straggling_at, settled_version,
-            reported_containment, uplink_fingerprint, capabilities, is_authenticated,
+            reported_containment, uplink_fingerprint, capabilities, unknown_until, is_authenticated,
             {", ".join(_DETAIL_TYPES)}
         )
         SELECT {_COPIED_COLUMNS}, position[1], position[2], decode(uplink_order, 'base64'),
@@ -76,7 +76,7 @@ _UPSERT_CONTACTS = f"""
             CASE WHEN handover = {HandoverState.STRAGGLING} THEN seen_at END,
             CASE WHEN handover = {HandoverState.NONE} THEN reported_version END,
             containment, decode(uplink_fingerprint, 'base64'), nullif(capabilities, 0),
-            details NOTNULL, {_DETAIL_VALUES}
+            CASE WHEN containment IS NULL THEN seen_at END, details NOTNULL, {_DETAIL_VALUES}
         FROM batch WHERE NOT {_HAS_LEFT_RANCH}
         ON CONFLICT (dev_eui) DO UPDATE SET
             seen_at = greatest(excluded.seen_at, stored.seen_at),
@@ -84,6 +84,10 @@ _UPSERT_CONTACTS = f"""
             is_authenticated = excluded.is_authenticated,
             {_DETAIL_UPDATES},
             previous_seen_at = stored.seen_at,
+            unknown_until = greatest(
+                stored.unknown_until,
+                CASE WHEN stored.seen_at <= stored.unknown_until THEN excluded.unknown_until END
+            ),
             containment = CASE
                 WHEN stored.containment = {Containment.ESCAPED} THEN stored.containment
                 WHEN excluded.reported_version <> stored.reported_version THEN excluded.containment
@@ -148,10 +152,11 @@ _UPSERT_CONTACTS = f"""
             ELSE excluded.seen_at > stored.seen_at AND NOT {_IS_DOWNGRADE("excluded")}
                 AND (position(excluded.uplink_fingerprint IN stored.uplink_order) > 0) IS NOT TRUE
         END
-        RETURNING dev_eui, seen_at, previous_seen_at, refitted_at, longitude, latitude,
+        RETURNING dev_eui, seen_at, previous_seen_at, unknown_until, longitude, latitude,
             nullif(settled_version, previous_settled_version) AS new_settled_version,
             straggling_at = seen_at AS is_new_straggler, containment = {Containment.ESCAPED} AS is_escaped,
-            {HAS_UNFENCED_CHANGE} OR {AWAITS_UNFENCED_CHECK} AS has_unfenced_change
+            {HAS_UNFENCED_CHANGE} OR {AWAITS_UNFENCED_CHECK} AS has_unfenced_change,
+            previous_seen_at IS NULL AS is_first
     ), overtaken AS (  -- A new owner's contact can lack the position that the former one had not written.
         UPDATE contacts stored
         SET (longitude, latitude, position_at) = (position[1], position[2], batch.position_at)
@@ -169,15 +174,17 @@ _UPSERT_CONTACTS = f"""
             previous_seen_at, (SELECT registered_at FROM collars WHERE dev_eui = w.dev_eui)
         ) AS started_at
         WHERE seen_at - coalesce(previous_seen_at, 0) > {SILENCE_S} AND seen_at - started_at > {SILENCE_S}
-    ), first_reports AS (  -- No report covers the time in which a collar was put on an animal.
+    ), first_reports AS (  -- Nothing is known of an animal until its collar has reported a containment.
         INSERT INTO incidents (dev_eui, kind, started_at, ended_at)
         SELECT dev_eui, 'unknown', started_at, seen_at FROM written w, coalesce(
             previous_seen_at, (SELECT registered_at FROM collars WHERE dev_eui = w.dev_eui)
         ) AS started_at
-        WHERE (previous_seen_at IS NULL OR previous_seen_at <= refitted_at) AND started_at < seen_at
+        WHERE (previous_seen_at IS NULL OR previous_seen_at <= unknown_until) AND started_at < seen_at
     )
     SELECT *, (SELECT ranch_id FROM collars WHERE dev_eui = changed.dev_eui) FROM (
-        SELECT * FROM (SELECT * FROM written WHERE is_new_straggler OR is_escaped OR has_unfenced_change) AS w
+        SELECT * FROM (
+            SELECT * FROM written WHERE is_new_straggler OR is_escaped OR has_unfenced_change OR is_first
+        ) AS w
         FULL JOIN (
             SELECT dev_eui FROM json_each_text($2) AS batch (dev_eui, ranch_id) WHERE NOT {_HAS_LEFT_RANCH}
                 AND NOT EXISTS (
@@ -187,6 +194,15 @@ _UPSERT_CONTACTS = f"""
                 )
         ) AS escaping USING (dev_eui)
     ) AS changed
+"""
+# `record_refitting` finds no row while a collar's first contact is still unwritten.
+_RECORD_EARLIER_REFITTINGS = f"""
+    UPDATE contacts c SET unknown_until = greatest(unknown_until, refitted_at)
+    FROM unnest($1::text[]) AS first (dev_eui), LATERAL (
+        SELECT max(p.started_at) AS refitted_at
+        FROM periods p JOIN periods former ON (former.dev_eui, former.index) = (p.dev_eui, p.index - 1)
+        WHERE p.dev_eui = first.dev_eui AND {IS_REUSE}
+    ) AS latest WHERE c.dev_eui = ANY ($1) AND c.dev_eui = first.dev_eui AND seen_at <= refitted_at
 """
 
 
@@ -227,6 +243,8 @@ async def write_contacts(
         own_reports, former_events = await select_own_reports(connection, relevant_reports)
         escaped_dev_euis, events = await record_escapes(connection, own_reports, ranch_ids)
         events += former_events
+        if first_dev_euis := [row["dev_eui"] for row in rows if row["is_first"]]:
+            await connection.execute(_RECORD_EARLIER_REFITTINGS, first_dev_euis)
         if rows:
             await update_unfenced_periods(connection, list(ranch_ids))
             await record_delayed_unfenced_periods(connection, own_reports)
@@ -258,7 +276,7 @@ async def record_refitting(connection: Connection, dev_euis: Collection[str], no
     """Record that the last contacts of `dev_euis` say nothing about the animals that now wear them."""
     await connection.execute(
         """
-        UPDATE contacts SET refitted_at = $2 WHERE dev_eui = ANY (ARRAY(
+        UPDATE contacts SET unknown_until = $2 WHERE dev_eui = ANY (ARRAY(
             SELECT dev_eui FROM contacts WHERE dev_eui = ANY ($1) ORDER BY dev_eui FOR NO KEY UPDATE
         ))
         """,

@@ -29,12 +29,11 @@ _OF_COLLARS = "dev_eui IN (SELECT dev_eui FROM collars WHERE ranch_id = $1)"
 _HISTORY_TIMES = [
     ("collars", _OF_RANCH, ["registered_at", "retired_at"]),
     ("periods", _OF_RANCH, ["started_at", "ended_at"]),
-    ("contacts", _OF_COLLARS, ["refitted_at"]),
     ("versions", _OF_RANCH, ["assigned_at", "withdrawn_at"]),
 ]
 _CONTACT_TIMES = [
     ("contacts", _OF_COLLARS, ["seen_at", "reported_at", "stored_reported_at", "position_at"]),
-    ("contacts", _OF_COLLARS, ["unfenced_since", "checked_unfenced_since"]),
+    ("contacts", _OF_COLLARS, ["unfenced_since", "checked_unfenced_since", "unknown_until"]),
     ("incidents", f"{_OF_COLLARS} AND kind <> 'unrecorded' AND escape IS NULL", ["started_at", "ended_at"]),
 ]
 _GAP_TIMES = [("recording_gaps", f"{_OF_RANCH} AND started_at < $2", ["ended_at"])]

@@ -171,16 +171,22 @@ async def fetch_incidents(
 async def fetch_fitting_gaps(
     connection: Connection, dev_euis: Collection[str], start: float, end: float
 ) -> list[Incident]:
-    """Return each time between two reports of a collar in which it was put on an animal or taken off."""
+    """Return each time between two reports of a containment in which the collar was put on or taken off."""
+    # A report without a containment divides the stored gap, so adjacent rows are joined.
     rows = await connection.fetch(
         f"""
-        SELECT dev_eui, 'unknown', started_at, ended_at, {_NO_DETAILS} FROM (
-            SELECT dev_eui, started_at, ended_at FROM incidents WHERE kind = 'unknown' AND ended_at >= $2
-            UNION ALL
-            SELECT dev_eui, coalesce(seen_at, registered_at), 'Infinity'
-            FROM collars LEFT JOIN contacts USING (dev_eui)
-            WHERE seen_at IS NULL OR seen_at <= greatest(refitted_at, retired_at)
-        ) AS gaps WHERE dev_eui = ANY ($1) AND started_at <= $3 ORDER BY started_at, dev_eui
+        SELECT dev_eui, 'unknown', min(started_at), max(ended_at), {_NO_DETAILS} FROM (
+            SELECT *, count(*) FILTER (WHERE started_at > previous_end) OVER collar AS gap_index FROM (
+                SELECT *, lag(ended_at) OVER (PARTITION BY dev_eui ORDER BY started_at) AS previous_end FROM (
+                    SELECT dev_eui, started_at, ended_at FROM incidents WHERE kind = 'unknown'
+                    UNION ALL
+                    SELECT dev_eui, coalesce(seen_at, registered_at), 'Infinity'
+                    FROM collars LEFT JOIN contacts USING (dev_eui)
+                    WHERE seen_at IS NULL OR seen_at <= greatest(unknown_until, retired_at)
+                ) AS parts WHERE dev_eui = ANY ($1)
+            ) AS ordered WINDOW collar AS (PARTITION BY dev_eui ORDER BY started_at)
+        ) AS numbered GROUP BY dev_eui, gap_index
+        HAVING max(ended_at) >= $2 AND min(started_at) <= $3 ORDER BY 3, 1
         """,
         dev_euis,
         start,

@@ -2,7 +2,8 @@
 -- ear tag, or a replacement. The keys are derived, so a backup and its database get the same ones.
 ALTER TABLE periods ADD animal_key text COLLATE "C";
 ALTER TABLE collars ADD animal_key text COLLATE "C";
-ALTER TABLE contacts ADD refitted_at float8;  -- When the collar was last put on another animal.
+-- No report up to this time gave the containment of the animal that now wears the collar.
+ALTER TABLE contacts ADD unknown_until float8;
 
 UPDATE periods p SET end_reason = 'renamed' FROM periods next
 WHERE p.end_reason = 'regrouped'
@@ -86,7 +87,7 @@ ALTER TABLE periods ALTER animal_key SET NOT NULL;
 ALTER TABLE collars ALTER animal_key SET NOT NULL;
 CREATE INDEX periods_by_animal ON periods (animal_key);
 
-UPDATE contacts c SET refitted_at = latest.started_at FROM (
+UPDATE contacts c SET unknown_until = latest.started_at FROM (
     SELECT dev_eui, max(started_at) AS started_at FROM wearings WHERE first_index > 1 GROUP BY dev_eui
 ) AS latest WHERE latest.dev_eui = c.dev_eui AND seen_at <= started_at;
 
