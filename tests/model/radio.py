@@ -69,7 +69,7 @@ class Radio:
         device = world.devices[name]
         device.max_timestamp_s = max(device.max_timestamp_s, timestamp_s, uplink.sent_s)
         device.last_webhook_s = world.now_s
-        if uplink.report.containment:
+        if uplink.report.containment or not uplink.report.confirmed_version:  # Version 0 shows no fence.
             device.webhook_times_s.append((uplink.sent_s, world.now_s))
         body = device.encode_uplink(ranch.id, uplink.frame, world.epoch + timestamp_s)
         status, text = await world.node.send_request(
