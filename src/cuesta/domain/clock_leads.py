@@ -55,14 +55,16 @@ def find_clock_lead(segments: Sequence[ClockSegment], offset_s: float) -> ClockL
     initial one, which the clock has left only briefly.
     """
     tolerance_s = MIN_STEP_S / 2
-    indices = [index for index, each in enumerate(segments) if abs(each.offset_s - offset_s) < tolerance_s]
+    indices = [
+        index for index, segment in enumerate(segments) if abs(segment.offset_s - offset_s) < tolerance_s
+    ]
     if not indices:
         return None
-    ahead = [each for each in segments[indices[-1] + 1 :] if each.offset_s > offset_s]
+    ahead = [segment for segment in segments[indices[-1] + 1 :] if segment.offset_s > offset_s]
     own_duration_s = sum(segments[index].ended_at - segments[index].started_at for index in indices)
-    other_duration_s = sum(each.ended_at - each.started_at for each in segments) - own_duration_s
+    other_duration_s = sum(segment.ended_at - segment.started_at for segment in segments) - own_duration_s
     is_brief = indices[0] == 0 and other_duration_s < _MAX_BRIEF_LEAD_DURATION_S
     if not (ahead and (is_brief or other_duration_s < own_duration_s)):
         return None
-    first_wrong_time = min(each.started_at + each.offset_s for each in ahead) - MAX_WEBHOOK_LATENCY_S
+    first_wrong_time = min(segment.started_at + segment.offset_s for segment in ahead) - MAX_WEBHOOK_LATENCY_S
     return ClockLead(first_wrong_time, ahead[-1].offset_s - offset_s)

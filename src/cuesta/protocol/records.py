@@ -22,26 +22,26 @@ class CollarRecord(Struct, frozen=True, gc=False):
     dev_eui: str
     key: bytes
     confirmed_version: int = 0
-    confirmed_at: float = 0.0  # This is the `received_at` of the receipt of `confirmed_version`.
+    confirmed_at: float = 0.0  # The `received_at` of the receipt of `confirmed_version`.
     stored_version: int = 0
     last_seen_at: float = 0.0
     # These assignments are above `confirmed_version` and neither superseded nor cancelled, in ascending
     # version order.
     assignments: tuple[Assignment, ...] = ()
-    # These are the distinct fences with a receipt, the latest first. They are needed only if there are
+    # The distinct fences with a receipt, the latest first. They are needed only if there are
     # assignments.
     held_fences: tuple[Fence, ...] = ()
     # The collar has activated a move at the wrong time, so it must not store one.
     has_wrong_clock: bool = False
     is_escaped: bool = False
-    uplink_order: bytes = b""  # This is the uplink order of the collar's latest contact.
-    gateway_id: str | None = None  # This is the gateway of the collar's latest contact.
-    # This is None for a protocol 1 collar, or one that has not been heard.
+    uplink_order: bytes = b""  # The uplink order of the collar's latest contact.
+    gateway_id: str | None = None  # The gateway of the collar's latest contact.
+    # None for a protocol 1 collar, or one that has not been heard.
     capabilities: Capabilities | None = None
     # The collar has acknowledged no version from after the latest restore.
     may_be_ahead_of_backup: bool = False
-    confirmed_fence: Fence | None = None  # This is None if the fence is unknown.
-    reported_version: int = 0  # This is the active version in the collar's latest contact.
+    confirmed_fence: Fence | None = None  # None if the fence is unknown.
+    reported_version: int = 0  # The active version in the collar's latest contact.
     # These assignments are above `confirmed_version` and no longer in the plan, in ascending order. The
     # collar can hold these.
     superseded: tuple[Assignment, ...] = ()
@@ -51,7 +51,7 @@ class CollarRecord(Struct, frozen=True, gc=False):
     plan_time: float = 0.0
     # The time of a restore that lost the order of uplinks; 0 if a report is known to be from after it.
     order_lost_at: float = 0.0
-    has_valid_time: bool = True  # This is from the collar's latest contact.
+    has_valid_time: bool = True  # From the collar's latest contact.
     # The assignments up to this version repeat a restored backup's plan, and must not replace a lost version.
     restored_version: int = 0
     # The collar had these of `held_fences` only as stored moves, and replaced those before their time.
@@ -106,7 +106,7 @@ class StorageLoss(Struct, frozen=True, gc=False):
     confirmed_version: int
     received_at: float
     spent_version: int = 0  # The collar may have activated this version, and then ignores all lower ones.
-    # This is false if `confirmed_version` is 0 or its loss is known, and the collar ignores its assigned
+    # False if `confirmed_version` is 0 or its loss is known, and the collar ignores its assigned
     # versions.
     is_new: bool = True
     is_proven: bool = (
@@ -154,7 +154,7 @@ class ContainmentReport(Struct, frozen=True, gc=False, array_like=True):
     arrived_at: float = 0.0
     is_answer: bool = False  # It answers a challenge, so it follows each escaped report that arrived earlier.
     may_be_lost_report: bool = False  # It can be a replay of a report that a restore or a crash has lost.
-    fence_fingerprint: int | None = None  # This is None if the fence of `version` was unknown.
+    fence_fingerprint: int | None = None  # None if the fence of `version` was unknown.
     returns_known_since: float = 0.0  # The backend can have accepted and forgotten earlier inside reports.
     may_be_carried: bool = False  # A reused collar can have left this fence without its present animal.
     has_slow_clock: bool = False  # The server's clock is proven to be slow, probably by the timestamp's age.
@@ -206,27 +206,27 @@ class Contact(Struct, frozen=True, gc=False):
     position: Point | None
     battery_percent: int | None
     containment: Containment | None
-    reported_version: int | None  # This is the unverified active version that `containment` refers to.
-    # This is the unverified version of the collar's scheduled move, or 0 for none.
+    reported_version: int | None  # The unverified active version that `containment` refers to.
+    # The unverified version of the collar's scheduled move, or 0 for none.
     reported_stored_version: int | None
-    gateway_id: str | None  # This is the gateway with the strongest signal.
+    gateway_id: str | None  # The gateway with the strongest signal.
     rssi_dbm: float | None
     received_fragment_count: int
-    fragment_count: int  # This is 0 unless the collar awaited a fragment.
+    fragment_count: int  # 0 unless the collar awaited a fragment.
     condition: Condition | None
-    position_at: float | None = None  # This is the time of the uplink that reported `position`.
+    position_at: float | None = None  # The time of the uplink that reported `position`.
     uplink_order: bytes = b""  # Only the reconciler interprets these bytes.
-    # This is the protocol's capabilities field. It is 0 for protocol 1, and None if it is unknown.
+    # The protocol's capabilities field. It is 0 for protocol 1, and None if it is unknown.
     capabilities: int | None = None
     has_valid_time: bool | None = None
     handover: HandoverState | None = None
-    late_activation_s: int = 0  # This is the span of the reports that have shown a due move as not active.
+    late_activation_s: int = 0  # The span of the reports that have shown a due move as not active.
     reported_at: float | None = None  # The collar had `reported_version` active at this time or later.
     # These reports must be added to the collar's log, even if the contact is not the latest.
     containment_reports: tuple[ContainmentReport, ...] = ()
     # These are added too, but only with `containment_reports` or during an escape.
     inside_reports: tuple[ContainmentReport, ...] = ()
-    ranch_id: str = ""  # This is the ranch that handled the uplink. The server sets it before a write.
+    ranch_id: str = ""  # The ranch that handled the uplink. The server sets it before a write.
     uplink_fingerprint: bytes | None = None  # This part of `uplink_order` identifies the latest uplink.
     stored_reported_at: float | None = None  # The collar had `reported_stored_version` at this time or later.
     position_sent_at: float | None = None  # This precedes `position_at` if that webhook was delayed.

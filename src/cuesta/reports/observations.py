@@ -10,7 +10,7 @@ from cuesta.protocol.records import CollarDetails, ContainmentReport
 from cuesta.protocol.report import Containment, HandoverState, Report
 from cuesta.protocol.v3.report import Protocol3Report
 
-_FAULT_WINDOW_FIX_COUNT = 12  # This is one hour of idle reports.
+_FAULT_WINDOW_FIX_COUNT = 12  # One hour of idle reports.
 _MAX_UNSAVED_REPORT_COUNT = 64
 _get_run_key = attrgetter("containment", "escape_count", "change_lag")
 
@@ -23,15 +23,15 @@ class Observation(Struct, gc=False):
     position_sent_at: float | None = None
     battery_percent: int | None = None
     handover: HandoverState | None = None
-    version: int | None = None  # This is the active version, to which `containment` belongs.
+    version: int | None = None  # The active version, to which `containment` belongs.
     version_reported_at: float | None = None
     stored_reported_at: float = 0.0  # A small report has either the active version or the stored one.
     containment: Containment | None = None
     first_arrived_at: float = 0.0  # The arrival time of the first report that this node has accepted
     details: CollarDetails = CollarDetails()
-    delay_s: float = 0.0  # This is the time from the latest report's timestamp to the arrival of its webhook.
+    delay_s: float = 0.0  # The time from the latest report's timestamp to the arrival of its webhook.
     unsaved_reports: tuple[ContainmentReport, ...] = ()
-    discarded_position: Point | None = None  # This is the latest fix, if it was discarded.
+    discarded_position: Point | None = None  # The latest fix, if it was discarded.
     fault_score: int = 0  # The score rises with each discarded fix, and falls with each other one.
 
     @property

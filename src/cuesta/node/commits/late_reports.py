@@ -61,7 +61,9 @@ class LateReports:
         if claims:
             await record_claims(self._database, claims, self._fleet_key)
         if reports:
-            ranch_ids = {each.record.dev_eui: each.ranch_id for each in retirements.values()}
+            ranch_ids = {
+                retirement.record.dev_eui: retirement.ranch_id for retirement in retirements.values()
+            }
             await record_late_escapes(self._database, reports, ranch_ids)
 
 

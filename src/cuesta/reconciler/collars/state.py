@@ -41,8 +41,8 @@ _get_preference = attrgetter("rank", "signal_dbm")
 
 
 class CollarState(ObservedCollar, gc=False):
-    plan_time: float = 0.0  # This is the highest reading of the backend's clock, which decides what is due.
-    uplink_at: float = 0.0  # This is the time of the latest uplink that this node accepted.
+    plan_time: float = 0.0  # The highest reading of the backend's clock, which decides what is due.
+    uplink_at: float = 0.0  # The time of the latest uplink that this node accepted.
     frame_counter: int = 0
     uplink_interval_s: float = 0.0
     timestamp_age_s: float = 0.0  # The latest uplink arrived with this age, or with 0 if it was prompt.
@@ -53,7 +53,7 @@ class CollarState(ObservedCollar, gc=False):
     receptions: tuple[Reception, ...] = ()
     contact_reception: Reception | None = None  # The contact's first, while `receptions` are unverified
     has_separate_copies: bool = False  # The network server sends one webhook per gateway.
-    # These are the uplinks that the latest hint tells to use less power.
+    # The uplinks that the latest hint tells to use less power.
     low_power_counters: range = _NO_COUNTERS
     frequency_hz: int = 0
     spreading_factor: int = 0
@@ -61,22 +61,22 @@ class CollarState(ObservedCollar, gc=False):
     # This counts the consecutive latest reports that lack the active section.
     reports_without_active: int = 0
     progress: TransferSection = NO_TRANSFER
-    status: StatusSection | None = None  # This is None unless the collar has reported in protocol 2.
+    status: StatusSection | None = None  # None unless the collar has reported in protocol 2.
     is_status_outdated: bool = False  # A small report has shown another active version since `status`.
     is_protocol_3: bool = False  # False while a collar of protocol 3 seems to be rolled back
     is_protocol_1: bool = False  # A report has shown this. Without one, the capabilities may only be unknown.
-    is_protocol_known: bool = False  # This is set by a whole protocol 1 report, or by a stored contact.
+    is_protocol_known: bool = False  # Set by a whole protocol 1 report, or by a stored contact.
     duration_without_status_s: float = 0.0  # This excludes silence and partial transfers.
     is_malformed: bool = False
     status_hash: int = 0  # `UnsavedContacts` detects a change of the status by this value.
-    late_since: float = 0.0  # This is the time of the first report that showed a due move as not active.
-    # This is the time from `late_since` to the latest report that showed a due move as not active.
+    late_since: float = 0.0  # The time of the first report that showed a due move as not active.
+    # The time from `late_since` to the latest report that showed a due move as not active.
     late_activation_s: int = 0
     # These receipts have verdicts that `record` does not show, so that repeating the acknowledgement costs no
     # query.
     settled_receipts: tuple[Receipt, ...] = ()
     settled_loss_version: int = 0
-    reissued_at: float = 0.0  # This is the time of the latest reissue for versions that the collar ignored.
+    reissued_at: float = 0.0  # The time of the latest reissue for versions that the collar ignored.
     invalid_receipt: Receipt | None = None  # The tag of this receipt does not match the registered key.
     saved_rejection: Condition | None = None  # The database has this since the latest contact.
     command_due_at: float = 0.0

@@ -32,7 +32,7 @@ from cuesta.reports.legacy.report_order import (
     is_successor,
 )
 
-_MAX_REPORT_INTERVAL_S = 360.0  # This is the idle interval, its jitter and a margin.
+_MAX_REPORT_INTERVAL_S = 360.0  # The idle interval, its jitter and a margin.
 _MIGRATED_SESSION = -1  # Releases before 0.3.0 stored no session or frame counter of an escape.
 _get_sort_key = attrgetter("reported_at", "frame_counter", "digest")
 
@@ -42,8 +42,9 @@ class InferredEscape(Escape):
         """Return whether a crash or a restore can have lost a report between `last` and `report`."""
         may_be_overtaken = not have_equal_ages(self.last, report)
         return all(
-            each.may_precede_lost_return or (may_be_overtaken and each.reported_at < each.returns_known_since)
-            for each in (self.first, self.last)
+            entry.may_precede_lost_return
+            or (may_be_overtaken and entry.reported_at < entry.returns_known_since)
+            for entry in (self.first, self.last)
         )
 
     def is_known_until(self, report: ContainmentReport) -> bool:
@@ -63,7 +64,7 @@ class InferredEscape(Escape):
         elif self.ended_at < lost_since - MAX_WEBHOOK_DELAY_S:
             return
         expected = range(self.first.frame_counter + 1, (self.end or self.last).frame_counter)
-        self.is_uncertain |= any(each not in frame_counters for each in expected)
+        self.is_uncertain |= any(counter not in frame_counters for counter in expected)
 
     def is_continued_by(self, report: ContainmentReport) -> bool:
         """Return whether the escaped `report`, which follows `last` in the log, belongs to this escape."""
@@ -79,7 +80,7 @@ class InferredEscape(Escape):
             min_report_count = _count_min_reports(known_since, report.reported_at)
             is_known = known_since > last.reported_at or last.may_be_lost_report
             return is_known and 0 < get_frame_gap(last, report) <= min_report_count + 1
-        if any(each.is_time_estimated for each in (last, report)):
+        if any(entry.is_time_estimated for entry in (last, report)):
             return is_near_successor(last, report)
         if self.first.arrival is last.arrival is Arrival.UNORDERED and last.session != report.session:
             return False
@@ -107,9 +108,9 @@ class ContainmentLog:
     def __init__(
         self, stored_escapes: Collection[InferredEscape], stored_reports: Iterable[ContainmentReport]
     ) -> None:
-        reports = {each.digest: each for each in stored_reports}
+        reports = {entry.digest: entry for entry in stored_reports}
         recent_digests = reports.keys() | {
-            each.last.digest for each in stored_escapes if each.ended_at is None
+            escape.last.digest for escape in stored_escapes if escape.ended_at is None
         }
         for escape in stored_escapes:
             reports |= {escape.first.digest: escape.first, escape.last.digest: escape.last}
@@ -123,14 +124,18 @@ class ContainmentLog:
         }
         # An escaped report without an escape is from an animal that no longer wears the collar.
         self._reports = sorted(
-            (each for key, each in reports.items() if key in self._escapes_by_digest or not each.is_escaped),
+            (
+                entry
+                for key, entry in reports.items()
+                if key in self._escapes_by_digest or not entry.is_escaped
+            ),
             key=_get_sort_key,
         )
 
     def add_reports(self, reports: Iterable[ContainmentReport]) -> list[ContainmentReport]:
         """Add `reports`, which must be new. Return them with the times that they have in the log."""
         added_reports = []
-        for report in sorted(reports, key=lambda each: each.arrived_at):
+        for report in sorted(reports, key=lambda entry: entry.arrived_at):
             added_reports.append(place_report(self._reports, report))
             insort(self._reports, added_reports[-1], key=_get_sort_key)
         return added_reports
@@ -141,7 +146,7 @@ class ContainmentLog:
         current: InferredEscape | None = None
         possible_returns: list[ContainmentReport] = []
         possibly_newest: list[ContainmentReport] = []  # These escaped reports have no proven successor.
-        # These are the last escaped report, and the latest unenforced one that is proven to follow it.
+        # The last escaped report, and the latest unenforced one that is proven to follow it.
         outside_reports: list[ContainmentReport] = []
         live_since = 0.0  # The reports have been in sequence since this arrival time.
         for previous, report in zip([None, *self._reports], self._reports, strict=False):
@@ -150,12 +155,12 @@ class ContainmentLog:
             ):
                 live_since = report.arrived_at
             possibly_newest = [
-                each
-                for each in possibly_newest
-                if not is_proven_later(each, report, live_since)
-                and (each is escapes[-1].last or _is_recent(each, report.arrived_at))
+                entry
+                for entry in possibly_newest
+                if not is_proven_later(entry, report, live_since)
+                and (entry is escapes[-1].last or _is_recent(entry, report.arrived_at))
             ]
-            is_later = any(is_proven_later(each, report, live_since) for each in outside_reports)
+            is_later = any(is_proven_later(entry, report, live_since) for entry in outside_reports)
             outside_reports = _update_outside_reports(outside_reports, report, is_later)
             if not report.is_escaped and (
                 possibly_newest
@@ -168,13 +173,13 @@ class ContainmentLog:
                 if last.digest in self._settled_digests and self._share_stored_escape(last, report):
                     # The reports after `last` are not loaded, so the earlier decisions remain.
                     possible_returns = [
-                        each for each in possible_returns if each.digest not in self._stored_digests
+                        entry for entry in possible_returns if entry.digest not in self._stored_digests
                     ]
-                returns = (each for each in possible_returns if _is_probable_return(last, each, report))
+                returns = (entry for entry in possible_returns if _is_probable_return(last, entry, report))
                 current.end = next(returns, None if report.is_escaped else report)
-                first_inside = next((each for each in possible_returns if each.is_inside), current.end)
+                first_inside = next((entry for entry in possible_returns if entry.is_inside), current.end)
                 current.is_uncertain |= current.end is not first_inside
-                may_have_returned = any(_may_separate(last, each, report) for each in possible_returns)
+                may_have_returned = any(_may_separate(last, entry, report) for entry in possible_returns)
                 if current.end or may_have_returned or not self._is_member(report, current):
                     current.ended_at = (current.end or report).reported_at
                     current = None
@@ -189,8 +194,8 @@ class ContainmentLog:
                     )
                 self._add_member(report, current)
         if current:
-            now = max(each.arrived_at for each in self._reports)
-            times = (each.reported_at for each in possibly_newest if _is_recent(each, now))
+            now = max(entry.arrived_at for entry in self._reports)
+            times = (entry.reported_at for entry in possibly_newest if _is_recent(entry, now))
             current.unproven_since = min(times, default=None)
         for escape in escapes:
             escape.is_uncertain |= self._is_uncertain(escape)
@@ -209,7 +214,7 @@ class ContainmentLog:
             ended_at = self._escapes_by_digest[last.digest].ended_at or math.inf
             return report.is_inside and report.reported_at >= ended_at
         return is_later and (
-            report.is_inside or any(_is_probable_return(last, each, report) for each in earlier)
+            report.is_inside or any(_is_probable_return(last, entry, report) for entry in earlier)
         )
 
     def _is_uncertain(self, escape: InferredEscape) -> bool:
@@ -226,9 +231,9 @@ class ContainmentLog:
             if gap < 0 or (is_prompt and (gap == 0 or previous.arrival is not Arrival.HIGHEST)):
                 return True
         return any(
-            escape.may_include(each)
-            for each in self._reports
-            if each.is_time_estimated or is_ambiguous(each) or escape.is_contradicted_by(each)
+            escape.may_include(entry)
+            for entry in self._reports
+            if entry.is_time_estimated or is_ambiguous(entry) or escape.is_contradicted_by(entry)
         )
 
     def _share_stored_escape(self, first: ContainmentReport, second: ContainmentReport) -> bool:

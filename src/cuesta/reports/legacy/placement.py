@@ -25,7 +25,7 @@ from cuesta.reports.legacy.report_order import (
 )
 
 # Each cost is proportional to the negative logarithm of a rough probability (journal/undecidable-order.md).
-_FAULT_COST = 1.0  # This is the cost of a rejoin, a counter reset, a clock step or a replay.
+_FAULT_COST = 1.0  # The cost of a rejoin, a counter reset, a clock step or a replay.
 _DELAY_COST = 0.5
 _UNKNOWN_OFFSET_COST = 0.4  # No known clock offset converts the timestamp to the chosen time.
 _MISSING_FRAME_COST = 0.2
@@ -45,7 +45,9 @@ def place_report(log: Sequence[ContainmentReport], report: ContainmentReport) ->
     arrival = report.arrival
     if arrival not in (Arrival.OLD, Arrival.LATE) and _is_prompt((), report):
         return report
-    best = min(_list_placements(log, report), key=lambda each: (round(each.cost, 3), -each.time))
+    best = min(
+        _list_placements(log, report), key=lambda placement: (round(placement.cost, 3), -placement.time)
+    )
     if arrival is Arrival.HIGHEST:
         if best.after and best.time < report.reported_at:
             arrival = Arrival.LATE
@@ -73,18 +75,18 @@ def find_predecessor(log: Sequence[ContainmentReport], report: ContainmentReport
             break
         if not is_near_successor(earlier, later):
             sequence_ends.append(earlier)
-    return min(sequence_ends, key=lambda each: _compute_counter_cost(each, report))
+    return min(sequence_ends, key=lambda entry: _compute_counter_cost(entry, report))
 
 
 def _list_placements(log: Sequence[ContainmentReport], report: ContainmentReport) -> Iterator[_Placement]:
     # An unordered inside report is probably a replay, unless `report` belongs to its sequence.
     anchors = [
-        each
-        for each in log
-        if each.is_escaped
-        or each.arrival is not Arrival.UNORDERED
-        or is_near_successor(each, report)
-        or is_near_successor(report, each)
+        entry
+        for entry in log
+        if entry.is_escaped
+        or entry.arrival is not Arrival.UNORDERED
+        or is_near_successor(entry, report)
+        or is_near_successor(report, entry)
     ]
     is_old, is_prompt = report.arrival is Arrival.OLD, _is_prompt(log, report)
     earliest_time, latest_time = _find_time_range(anchors, report, is_prompt and not is_old)
@@ -99,7 +101,7 @@ def _list_placements(log: Sequence[ContainmentReport], report: ContainmentReport
         step_count = _count_clock_steps(before, report, after) - _count_clock_steps(before, after)
         cost = counter_cost + _FAULT_COST * step_count
         times = _convert_timestamp(before, report, after)
-        time = next((each for each in times if min_time <= each <= max_time), times[0])
+        time = next((time for time in times if min_time <= time <= max_time), times[0])
         is_exact = min_time <= time <= max_time
         time = min(max(time, min_time), max_time)
 
@@ -130,7 +132,7 @@ def _find_time_range(
     anchors: Sequence[ContainmentReport], report: ContainmentReport, is_recent: bool
 ) -> tuple[float, float]:
     latest_time = max(report.arrived_at, report.reported_at)
-    while any(each.reported_at == latest_time for each in anchors):  # It must be inside a gap.
+    while any(entry.reported_at == latest_time for entry in anchors):  # It must be inside a gap.
         latest_time = math.nextafter(latest_time, math.inf)
     bounds = [latest_time - MAX_WEBHOOK_DELAY_S if is_recent else get_earliest_time(report)]
     # Costs must not put an escaped report before one that it is proven to follow. The same bound on an inside
@@ -161,9 +163,9 @@ def _convert_timestamp(
 def _is_prompt(log: Sequence[ContainmentReport], report: ContainmentReport) -> bool:
     """Return whether the timestamp's age is 0, or that of another recent report and so a clock's error."""
     return abs(report.arrived_at - report.timestamp) <= MAX_WEBHOOK_LATENCY_S or any(
-        have_equal_ages(each, report)
-        for each in log
-        if MAX_WEBHOOK_LATENCY_S < report.arrived_at - each.arrived_at < MAX_WEBHOOK_DELAY_S
+        have_equal_ages(entry, report)
+        for entry in log
+        if MAX_WEBHOOK_LATENCY_S < report.arrived_at - entry.arrived_at < MAX_WEBHOOK_DELAY_S
     )
 
 
@@ -195,7 +197,7 @@ def _fills_gap(log: Sequence[ContainmentReport], placement: _Placement, report: 
         if is_ambiguous(before) or (before.arrival is Arrival.OLD and report.is_escaped and is_paced):
             return False
     may_continue_reset = any(
-        is_ambiguous(each) and is_successor(each, report) and each.reported_at > time for each in log
+        is_ambiguous(entry) and is_successor(entry, report) and entry.reported_at > time for entry in log
     )
     is_enclosed = is_successor(before, report) and is_successor(report, after) and not may_continue_reset
     return (

@@ -38,34 +38,34 @@ class _Candidate(Struct, frozen=True, gc=False, array_like=True):
 class UplinkOrder(Struct, gc=False, array_like=True):
     """An instance is stored with each contact, so add fields only at the end."""
 
-    # This is the highest timestamp of all accepted uplinks, on the network server's clock.
+    # The highest timestamp of all accepted uplinks, on the network server's clock.
     max_timestamp: float = 0.0
-    session: int = -1  # This is the CRC-32 of the session id.
+    session: int = -1  # The CRC-32 of the session id.
     frame_counter: int = 0
-    # This is the highest counter of this session. It exceeds `frame_counter` after a counter reset.
+    # The highest counter of this session. It exceeds `frame_counter` after a counter reset.
     max_frame_counter: int = 0
     ended_sessions: tuple[int, ...] = ()
-    fingerprints: bytes = b""  # These are the fingerprints of the latest accepted uplinks.
+    fingerprints: bytes = b""  # The fingerprints of the latest accepted uplinks.
     candidate: _Candidate | None = None
     # Until this time, the latest uplinks can be a replay that no live uplink has interrupted yet.
     provisional_until: int = 0
-    # This is set while a fragment may be queued, so that the next owner can remove it.
+    # Set while a fragment may be queued, so that the next owner can remove it.
     queue_address: str = ""
-    # These are the highest counters of `ended_sessions`. Release 0.2.0 stored none, so the last ones can be
+    # The highest counters of `ended_sessions`. Release 0.2.0 stored none, so the last ones can be
     # missing.
     ended_frame_counters: tuple[int, ...] = ()
-    # This is the time of the latest report on the backend's clock. It rises with every report.
+    # The time of the latest report on the backend's clock. It rises with every report.
     reported_at: float = 0.0
-    clock_offset_s: float = 0.0  # This is the latest report's time minus its timestamp.
-    escaped_at: float = 0.0  # This is the latest arrival time of an escaped report.
-    # These are the recent inside reports that can be the first after an escape which has yet to arrive.
+    clock_offset_s: float = 0.0  # The latest report's time minus its timestamp.
+    escaped_at: float = 0.0  # The latest arrival time of an escaped report.
+    # The recent inside reports that can be the first after an escape which has yet to arrive.
     possible_returns: tuple[ContainmentReport, ...] = ()
     next_return_at: int = 0  # The first inside report from this time on is added to `possible_returns`.
     lost_until: float = 0.0
     lost_frame_count: int = 0  # Restores can have lost this many uplinks.
-    max_lost_frame_counter: int = -1  # This is the highest counter that those can have had in this session.
+    max_lost_frame_counter: int = -1  # The highest counter that those can have had in this session.
     malformed_score: int = 0  # `credibility` keeps this measure of doubt about the session key.
-    # This is the age of a timestamp that no backlog can explain, or 0 if the clock is not known to be slow.
+    # The age of a timestamp that no backlog can explain, or 0 if the clock is not known to be slow.
     slow_clock_s: float = 0.0
     # A previous owner can have accepted uplinks up to this counter before a restart, and not saved them.
     max_unsaved_frame_counter: int = -1

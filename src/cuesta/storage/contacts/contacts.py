@@ -224,7 +224,9 @@ async def write_contacts(
             reporting_ranch_ids[contact.dev_eui] = contact.ranch_id
     if not latest:
         return set()
-    batch = [structs.replace(each, containment_reports=(), inside_reports=()) for each in latest.values()]
+    batch = [
+        structs.replace(contact, containment_reports=(), inside_reports=()) for contact in latest.values()
+    ]
     async with database.write(reuses_plans=True, lock_timeout_s=lock_timeout_s) as connection:
         # This is a separate statement, so that the snapshot of the upsert includes a transfer that held the
         # lock.

@@ -209,7 +209,7 @@ async def record_lost_returns(connection: Connection, lost_since: float) -> None
         if escape.last.report_number is not None:
             continue  # The next escape count shows what was lost.
         reports = msgspec.convert(report_rows, list[ContainmentReport])
-        escape.record_lost_period(lost_since, {each.frame_counter for each in reports})
+        escape.record_lost_period(lost_since, {report.frame_counter for report in reports})
         rows.append(_describe_escape(dev_eui, escape))
     await connection.execute(_UPDATE_UNCERTAINTY, rows)
 

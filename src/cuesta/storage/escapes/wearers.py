@@ -58,7 +58,7 @@ async def select_own_reports(
     Store those of a former animal, and also return their events. The keys are DevEUIs.
     """
     own_reports, events = dict(reports), []
-    dev_euis = [dev_eui for dev_eui in reports if any(each.is_escaped for each in reports[dev_eui])]
+    dev_euis = [dev_eui for dev_eui in reports if any(entry.is_escaped for entry in reports[dev_eui])]
     for row in await connection.fetch(_SELECT_WEARERS, dev_euis) if dev_euis else ():
         collar_reports = reports[row["dev_eui"]]
         key = row["ranch_id"], row["due_version"] or 0
@@ -80,7 +80,7 @@ async def select_own_reports(
 
 def _estimate_time(report: ContainmentReport, reports: Sequence[ContainmentReport]) -> float:
     """A timestamp that is as old as that of another report is probably from a slow clock."""
-    is_prompt = any(each.digest != report.digest and have_equal_ages(each, report) for each in reports)
+    is_prompt = any(entry.digest != report.digest and have_equal_ages(entry, report) for entry in reports)
     is_old = report.arrived_at - report.reported_at > MAX_WEBHOOK_LATENCY_S
     return report.arrived_at if is_prompt and is_old else report.reported_at
 
@@ -109,9 +109,9 @@ def _select_own_report(
         return uncertain_report if row["is_retagged"] and sent_at < row["started_at"] else report
     if sent_at < row["started_at"]:
         return uncertain_report if row["may_be_correction"] else None
-    inside_reports = (each for each in reports if each.is_inside and each.version == report.version)
+    inside_reports = (entry for entry in reports if entry.is_inside and entry.version == report.version)
     if row["entered_version"] == report.version or any(
-        _estimate_time(each, reports) >= row["started_at"] for each in inside_reports
+        _estimate_time(entry, reports) >= row["started_at"] for entry in inside_reports
     ):
         return report
     # The collar was carried out of its former fence only if it is now inside the animal's due one.
