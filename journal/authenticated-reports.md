@@ -11,11 +11,11 @@ data before and after that move. Protocol 3 has its own tracker and log in `repo
 | 40 reports a run, all faults | Hidden | Merged | One more event |
 |---|---|---|---|
 | Protocol 1, 5,000 runs (the earlier search) | 1 | 7.3% | 45% |
-| Protocol 3, 5,000 runs from seed 200,000 | 0 | 0 | 0 |
+| Protocol 3, 5,000 runs from the fresh seed 400,000 | 0 | 0 | 0 |
 
-The second row showed 40,732 escapes, a quarter of them only by the count. It has eight further faults: reboots, lost flash, invalid fixes, 11-byte reports, changes between reports, steps of the backend's
+The second row showed 40,492 escapes, a quarter of them only by the count. It has eight further faults: reboots, lost flash, invalid fixes, 11-byte reports, changes between reports, steps of the backend's
 clock, a former owner that still gets webhooks, and invented webhooks. About half of its runs begin at the count 240, so that it can wrap.
-`python -m tests.reconciler.escape_search --protocol 3 --first-seed 200000` repeats it.
+`python -m tests.reconciler.escape_search --protocol 3 --first-seed 400000` repeats it.
 
 An idle uplink costs the reconciler 35 to 46 µs with protocol 3, against 46 to 59 with protocol 2 (CPU time, 300 collars, best of 25 rounds, on a
 loaded machine). A quarter of that is decoding and the CMAC. The tag costs less than the heuristics that it replaces.
@@ -67,11 +67,14 @@ A restore could also advance the signing key, as it does the versions. That cost
 ## What the search found
 
 - Seeds 1666, 2875 and 4839: after a restore that kept the counters, a duplicate of the lost return ended no escape, so the alarm lasted until the next report. Any report now enters the log during an escape.
+- Seeds 598, 711, 200730, 203906 and 304036: after such a restore, an escape that continued without a valid fix was not logged again.
 - Seed 102767 was the check's error. A replay from eight reboots earlier is outside the 16-bit window of the counter, so its tag cannot be verified. Its escape had had its event.
 
 ## What the search could not find
 
 - The model-based test (seed 81000006) flagged `key_mismatch` for an 11-byte position of a collar without a fence. Its tag covers bits that only a nearby point supplies, so its failure says nothing of the key.
+- Seed 83000019: a return that only the count showed ended the escape as `not_entered`, which no proof can state. It now ends as contained, and uncertain.
+- The downlink simulation had a collar whose boot reports were lost, and whose wide briefs had no nearby point. Its due fence now supplies one, so it needs no request for its state first.
 - Any odd count was taken for an escape. A collar that left a fence in the factory, was carried to its next animal, or had one implausible fix then raised a false alarm with its next report
   without a fix. Only containment 3, or an observed rise of the count, now starts an escape. Logging the latter only once hid escapes after a restore in 38 of 1,000 runs, so the order keeps its bound.
 - The nonce of the storage challenge is computable, so an invented answer with an invented old version proved a loss of flash. Only the latest authentic report now supplies the version.

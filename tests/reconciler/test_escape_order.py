@@ -141,7 +141,7 @@ def test_all_faults_together_state_no_wrong_end_as_certain(seed):
     assert all(any(each.is_uncertain for each in escapes) for _, escapes in list_errors(world))
 
 
-@pytest.mark.parametrize("seeds", [range(100), [598, 711, 1666, 2875, 4839, 200730, 203906]])
+@pytest.mark.parametrize("seeds", [range(100), [598, 711, 1666, 2875, 4839, 200730, 203906, 304036]])
 def test_protocol_3_has_exactly_one_event_for_each_escape_under_all_faults(seeds):
     for seed, world in run_worlds(COUNTED_FAULTS, seeds, CountedEscapeWorld):
         assert world.list_errors() == set(), seed

@@ -10,6 +10,7 @@ from cuesta.domain.clock_leads import ClockLead
 from cuesta.node.commits.late_reports import LateReports
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
+from cuesta.protocol.report import Containment
 from cuesta.reports.trackers import correct_order_times
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.storage.backups.backup import restore_backup, write_backup
@@ -67,6 +68,15 @@ async def test_an_escape_between_two_reports_has_one_event_even_if_its_report_ar
     assert (escape.started_at, tuple(escape.position)) == (delayed_uplink.received_at, OUTSIDE)
     assert await collar.get_escape_state() == ("contained", 1)
     assert (await list_event_details(collar))[0]["has_returned"]
+
+
+async def test_a_count_without_a_valid_fix_shows_the_return(collar):
+    await collar.send_reports(OUTSIDE)
+    collar.lose_reports()
+    await collar.send_reports(None)
+    [escape] = await collar.list_escapes()
+    assert (escape.end_containment, escape.is_uncertain) == (Containment.CONTAINED, True)
+    assert await collar.get_escape_state() == ("not_entered", 1)
 
 
 async def test_a_new_fence_ends_no_escape(collar):

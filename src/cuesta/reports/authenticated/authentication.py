@@ -49,5 +49,5 @@ def _iterate_attempts(collar: ObservedCollar, counter: int, is_overdue: bool) ->
 def _iterate_nearby_points(collar: ObservedCollar, order: CounterOrder) -> Iterator[Point]:
     if order.nearby_point:
         yield order.nearby_point
-    if (fence := collar.find_fence(order.active_version or 0)) and fence.rings:
-        yield fence.rings[0][0]
+    fences = collar.record.confirmed_fence, *(move.fence for move in collar.record.assignments[:1])
+    yield from (fence.rings[0][0] for fence in fences if fence and fence.rings)

@@ -96,7 +96,8 @@ def log_earlier_entry(collar: ObservedCollar, order: CounterOrder, entry: Contai
     may_be_return = entry.escape_count % 2 == 0 and (
         is_escaping or (entry.report_number or 0) < order.logged_number
     )
-    if entry.is_escaped or may_be_return or is_delayed_walk(entry):
+    is_new_walk = is_delayed_walk(entry) and entry.report_number != order.enforcement_number
+    if entry.is_escaped or may_be_return or is_new_walk:
         collar.observation.add_unsaved_report(entry)
     if order.escape_bound or (is_escaping and entry.escape_count != order.escape_count):
         log_known_state(collar, order, entry.arrived_at)  # A restore can have lost it.

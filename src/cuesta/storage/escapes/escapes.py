@@ -310,6 +310,8 @@ def _describe_escape(dev_eui: str, escape: Escape) -> dict[str, Any]:
     if 0 < escape.first.arrived_at < escape.first.reported_at - MAX_WEBHOOK_LATENCY_S:
         # A clock has stepped back, and either time can be the wrong one.
         row |= {"started_at": escape.first.arrived_at, "is_uncertain": True}
-    if end := escape.end:
+    if (end := escape.end) and end.is_inside:
         row |= {"end_position": end.position, "end_containment": end.containment}
+    elif end:  # Only the count of a report without an enforced fence shows the return.
+        row |= {"end_containment": Containment.CONTAINED, "is_uncertain": True}
     return row
