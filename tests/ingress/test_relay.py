@@ -13,6 +13,7 @@ from cuesta.service.connections import messages
 from cuesta.service.connections.messages import NodeStatus
 from cuesta.service.connections.outbound import OutboundConnection
 from cuesta.service.membership.placement import rank_nodes
+from cuesta.service.overload import HEARTBEAT_INTERVAL_S, TICK_INTERVAL_S
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.service.webhooks.outcomes import OutcomeCounts
 
@@ -117,3 +118,18 @@ async def test_a_returning_owner_learns_of_a_takeover_although_the_standby_is_no
     cluster.router.peers.connections[STANDBY]._set_unreachable("cut off")
     await cluster.exchange_heartbeats()
     assert owner.list_takeovers() == ["ranch"]
+
+
+@pytest.mark.parametrize("reason", [None, "outcomes", "silence"])
+async def test_an_idle_connection_sends_only_when_it_has_a_reason(cluster, reason):
+    connection = cluster.router.peers.connections[OWNER]
+    cluster.nodes[OWNER].requests.clear()
+    if reason == "outcomes":
+        connection.send_outcome_counts({"invalid": 1})
+    elif reason == "silence":
+        connection._set_unreachable("cut off")
+    for _ in range(round(HEARTBEAT_INTERVAL_S / TICK_INTERVAL_S)):
+        connection.record_tick(time.monotonic())
+    for _ in range(5):
+        await asyncio.sleep(0)
+    assert len(cluster.nodes[OWNER].requests) == bool(reason)

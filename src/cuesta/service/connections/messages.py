@@ -59,7 +59,7 @@ class Refusal(Struct, frozen=True, array_like=True):
 
 
 class Request(Struct, omit_defaults=True):
-    """A message to a node. An empty one is a heartbeat."""
+    """A message to a node. An empty one tests the connection."""
 
     webhooks: list[tuple[str, Priority, NetworkEvent]] = []  # Each element starts with its ranch id.
     calls: list[Call] = []

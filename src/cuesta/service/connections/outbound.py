@@ -34,6 +34,7 @@ _HEARTBEAT_TICK_COUNT = round(overload.HEARTBEAT_INTERVAL_S / overload.TICK_INTE
 # A relayed status then arrives before the peer's last direct one expires, after `SILENCE_TIMEOUT_S`.
 _OVERDUE_SILENCE_S = 2 * overload.HEARTBEAT_INTERVAL_S
 _MAX_COUNTED_TICK_S = 2 * overload.TICK_INTERVAL_S
+_EMPTY_REQUEST = Request()
 
 Result = TypeVar("Result")
 
@@ -175,7 +176,7 @@ class OutboundConnection:
 
     def record_tick(self, now: float) -> None:
         self._tick_count += 1
-        if self._tick_count % _HEARTBEAT_TICK_COUNT == 0:
+        if self._tick_count % _HEARTBEAT_TICK_COUNT == 0 and self._needs_heartbeat(now):
             self._schedule_send()
         self._queue.shed_late_webhooks(now)
         cutoff = now - overload.RESPONSE_TIMEOUT_S
@@ -232,6 +233,11 @@ class OutboundConnection:
         finally:
             self._websocket = None
             transport.abort()
+
+    def _needs_heartbeat(self, now: float) -> bool:
+        """The node's own heartbeats show that the link works. Without them, only a send detects its loss."""
+        is_backlogged = self._queue.length > 0 or self._queue.is_shedding(now)
+        return self.is_heartbeat_overdue or is_backlogged or self._request != _EMPTY_REQUEST
 
     def _schedule_send(self) -> None:
         if not self._is_send_scheduled:
