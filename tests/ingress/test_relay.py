@@ -3,11 +3,12 @@
 import asyncio
 import time
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import ANY, Mock
 
 import pytest
 
 from cuesta.ingress.router import IngressRouter
+from cuesta.integrations.tts.webhook import parse_webhook
 from cuesta.node.inbound import InboundConnections
 from cuesta.service.connections import messages
 from cuesta.service.connections.messages import NodeStatus
@@ -16,8 +17,11 @@ from cuesta.service.membership.placement import rank_nodes
 from cuesta.service.overload import HEARTBEAT_INTERVAL_S, TICK_INTERVAL_S
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.service.webhooks.outcomes import OutcomeCounts
+from cuesta.service.webhooks.webhook import Priority, Webhook
+from tests.support.uplinks import encode_uplink_copies
 
 ADDRESSES = [f"node-{index}:8000" for index in range(12)]
+SILENCE_TIMEOUT_S = 600
 OWNER, STANDBY, *_ = rank_nodes("ranch", ADDRESSES)
 
 
@@ -29,8 +33,8 @@ class FakeNode:
         self.requests = []
         self.responses = []
         self.is_cut_off = False
-        admission = Mock(credit=1, batch_interval_s=0.0)
-        self.inbound = InboundConnections(admission, None, tasks, self.get_status, self.requests.append)
+        self.admission = Mock(credit=1, batch_interval_s=0.0)
+        self.inbound = InboundConnections(self.admission, None, tasks, self.get_status, self.requests.append)
 
     def get_status(self):
         return NodeStatus(self.address, True, 0, 0, False, 0, self.unheard_addresses)
@@ -73,6 +77,8 @@ async def cluster(monkeypatch):
             connection._send_request()
         await asyncio.sleep(0)
 
+    # A slow machine must not make a webhook late.
+    monkeypatch.setattr("cuesta.node.inbound.SILENCE_TIMEOUT_S", SILENCE_TIMEOUT_S)
     await exchange_heartbeats()
     yield SimpleNamespace(nodes=nodes, router=router, exchange_heartbeats=exchange_heartbeats)
     await router.tasks.aclose()
@@ -84,7 +90,7 @@ async def test_a_healthy_cluster_sends_neither_addresses_nor_statuses_of_other_n
     await cluster.exchange_heartbeats()
     for node in cluster.nodes.values():
         assert node.requests == [messages.Request()]
-        assert node.responses == [messages.Response(credit_limit=1, status=node.get_status())]
+        assert node.responses == [messages.Response(sent_at=ANY, credit_limit=1, status=node.get_status())]
 
 
 async def test_a_node_gets_the_statuses_of_exactly_the_peers_that_it_does_not_hear(cluster):
@@ -133,3 +139,18 @@ async def test_an_idle_connection_sends_only_when_it_has_a_reason(cluster, reaso
     for _ in range(5):
         await asyncio.sleep(0)
     assert len(cluster.nodes[OWNER].requests) == bool(reason)
+
+
+@pytest.mark.parametrize("is_rerouted", [True, False])
+async def test_a_stalled_webhook_is_handled_by_one_node_only(cluster, is_rerouted):
+    [body] = encode_uplink_copies("ranch", "0" * 16, time.time(), 1, b"", 7, [("gateway", -90)])
+    connection = cluster.router.peers.connections[OWNER]
+    connection._response_sent_at -= SILENCE_TIMEOUT_S + 1
+    event = parse_webhook(body, b"application/json", b"")
+    cluster.router.route_webhook(Webhook("ranch", event, Priority.IDLE, Mock(), time.monotonic()))
+    if is_rerouted:
+        connection._set_unreachable("it has been silent")
+    await cluster.exchange_heartbeats()
+    assert [number for response in cluster.nodes[OWNER].responses for number in response.late_numbers] == [0]
+    counts = [cluster.nodes[address].admission.add_webhook.call_count for address in (OWNER, STANDBY)]
+    assert counts == ([0, 1] if is_rerouted else [1, 0])

@@ -47,11 +47,13 @@ async def forward_uplink(harness, collar, node):
     headers = {"Authorization": f"Bearer {harness.cluster.secrets.node_token}"}
     url = f"ws://{node.endpoint.address}{PEER_PATH}"
     async with connect(url, additional_headers=headers, proxy=None) as connection:
-        await connection.send(encode_message(Request([(collar.ranch_id, Priority.DURABLE, event)])))
+        greeting = decode_response(await connection.recv())
+        webhooks = [(collar.ranch_id, Priority.DURABLE, event)]
+        await connection.send(encode_message(Request(webhooks, greeting.sent_at)))
         while True:
             response = decode_response(await connection.recv())
-            if response.accepted_numbers or response.refusals:
-                return not response.refusals
+            if response.accepted_numbers or response.refusals or response.late_numbers:
+                return bool(response.accepted_numbers)
 
 
 async def test_a_return_survives_a_crash_if_a_second_owner_has_just_committed_the_escape(tmp_path):

@@ -16,7 +16,7 @@ from cuesta.node.webhooks.admission import Admission
 from cuesta.service.connections import messages
 from cuesta.service.connections.messages import Call, Hints, NodeStatus, Refusal, Reply, Request, Response
 from cuesta.service.http.asgi import HttpError
-from cuesta.service.overload import HEARTBEAT_INTERVAL_S
+from cuesta.service.overload import HEARTBEAT_INTERVAL_S, SILENCE_TIMEOUT_S
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.service.webhooks.outcomes import OutcomeCounts
 from cuesta.service.webhooks.webhook import Webhook
@@ -43,6 +43,9 @@ class _Connection:
         self._send_timer: asyncio.TimerHandle | None = None
 
     def admit_webhooks(self, request: Request, now: float) -> None:
+        if request.webhooks and now - request.echoed_time > SILENCE_TIMEOUT_S:
+            self._return_webhooks(len(request.webhooks))
+            return
         add_webhook = self._admission.add_webhook
         return_credit = self._return_credit
         for number, (ranch_id, priority, event) in enumerate(request.webhooks, self._received_count):
@@ -68,9 +71,17 @@ class _Connection:
                     self._send_timer.cancel()
                     self._send_timer = None
                 response, self.response = self.response, Response()
+                response.sent_at = time.monotonic()
                 response.credit_limit = self._dequeued_count + self._admission.credit
                 response.batch_interval_s = self._get_batch_interval()
                 await send({"type": "websocket.send", "bytes": messages.encode_message(response)})
+
+    def _return_webhooks(self, webhook_count: int) -> None:
+        """A standby may have handled them and later uplinks, whose contacts they would then replace."""
+        self.response.late_numbers += range(self._received_count, self._received_count + webhook_count)
+        self._received_count += webhook_count
+        self._dequeued_count += webhook_count
+        self.has_output.set()
 
     def _get_batch_interval(self) -> float:
         """A forwarded webhook has already waited for one batch."""

@@ -62,6 +62,7 @@ class Request(Struct, omit_defaults=True):
     """A message to a node. An empty one tests the connection."""
 
     webhooks: list[tuple[str, Priority, NetworkEvent]] = []  # Each element starts with its ranch id.
+    echoed_time: float = 0.0  # The `sent_at` of the latest response, if there are webhooks.
     calls: list[Call] = []
     changed_ranch_ids: list[str] = []  # A peer has committed changes of these ranches.
     is_shedding: bool = False  # The sender is refusing some of this node's webhooks.
@@ -76,9 +77,13 @@ class Request(Struct, omit_defaults=True):
 class Response(Struct, omit_defaults=True):
     """A message from a node. It does not correspond to one request."""
 
+    sent_at: float = 0.0  # On the node's monotonic clock.
     credit_limit: int = 0  # The sender may send the webhooks whose numbers are below this.
     batch_interval_s: float = 0.0
     accepted_numbers: list[int] = []
+    # These webhooks arrived so late that the sender may have given them to another node.
+    # It sends them again if it has not.
+    late_numbers: list[int] = []
     refusals: list[Refusal] = []
     replies: list[Reply] = []
     hints: list[Hints] = []

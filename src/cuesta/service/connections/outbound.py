@@ -93,7 +93,7 @@ class OutboundConnection:
         self._call_ids = count()
         self._request = Request()
         self._next_number = self._credit_limit = self._tick_count = 0
-        self._silence_s = self._silence_checked_at = 0.0
+        self._silence_s = self._silence_checked_at = self._response_sent_at = 0.0
         self.batch_interval_s = 0.0
         self._websocket: WebSocketClient | None = None
         self._is_send_scheduled = False
@@ -252,6 +252,8 @@ class OutboundConnection:
     def _take_request(self) -> Request:
         request = self._request
         self._request = Request()
+        if request.webhooks:
+            request.echoed_time = self._response_sent_at
         request.is_shedding = self._queue.is_shedding(time.monotonic())
         request.has_late_receipts = self._queue.has_late_receipts
         return request
@@ -268,14 +270,10 @@ class OutboundConnection:
     def _handle_response(self, data: bytes) -> None:
         response = messages.decode_response(data)
         self._silence_s = 0.0
+        self._response_sent_at = response.sent_at
         self._credit_limit = response.credit_limit
         self.batch_interval_s = response.batch_interval_s
-        for number in response.accepted_numbers:
-            if webhook := self._sent.pop(number, None):
-                webhook.respond(None)
-        for refusal in response.refusals:
-            if webhook := self._sent.pop(refusal.number, None):
-                webhook.respond(HttpError(HTTPStatus(refusal.status), refusal.code, refusal.detail))
+        self._answer_webhooks(response)
         for reply in response.replies:
             self._resolve_call(reply.call_id, reply)
         for hints in response.hints:
@@ -292,6 +290,18 @@ class OutboundConnection:
             self._listener.handle_status(self)
         for webhook in self._queue.take_webhooks(self._credit_limit - self._next_number):
             self._add_to_request(webhook)
+
+    def _answer_webhooks(self, response: messages.Response) -> None:
+        for number in response.accepted_numbers:
+            if webhook := self._sent.pop(number, None):
+                webhook.respond(None)
+        for refusal in response.refusals:
+            if webhook := self._sent.pop(refusal.number, None):
+                webhook.respond(HttpError(HTTPStatus(refusal.status), refusal.code, refusal.detail))
+        for number in response.late_numbers:
+            if webhook := self._sent.pop(number, None):
+                webhook.send_count -= 1
+                self.send_webhook(webhook)
 
     def _resolve_call(self, call_id: int, reply: Reply | None) -> None:
         if (future := self._replies.get(call_id)) and not future.done():
