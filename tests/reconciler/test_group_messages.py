@@ -147,3 +147,13 @@ def test_group_frames_continue_in_the_next_session_period():
         assert {firmware.flash.active.version for firmware in herd.firmwares} == {version}
     assert len({frame.session.application_key for frame in frames}) == 2
     assert max(frame.frame_counter for frame in frames) < 65_536
+
+
+def test_group_keeps_its_reservations_after_a_burst_whose_frames_were_refused():
+    rollout = Rollout()
+    cell = rollout.herd.run.cell
+    send_frame, cell.send_multicast_frame = cell.send_multicast_frame, lambda frame: False
+    rollout.advance_past_round(1)
+    cell.send_multicast_frame = send_frame
+    rollout.advance_past_round(15)
+    assert rollout.list_versions() == [1] * 24

@@ -10,6 +10,7 @@ from cuesta.reconciler.transfers.delivery import Delivery
 
 # Unicast takes over after this many misses, so no fault of a group can stop a delivery.
 MAX_MISS_COUNT = 2
+_MAX_RESERVING_MISS_COUNT = 8
 
 
 class MemberTransfer(Struct, gc=False):
@@ -37,12 +38,16 @@ class MemberTransfer(Struct, gc=False):
 
     @property
     def needs_unicast(self) -> bool:
-        has_unicast_part = self.collar.progress.state is TransferState.RECEIVING
-        return (
-            self.miss_count >= MAX_MISS_COUNT
+        return self.miss_count >= MAX_MISS_COUNT or not self.may_reserve
+
+    @property
+    def may_reserve(self) -> bool:
+        """Misses are often due to a full gateway, where unicast is no remedy. So frames keep priority."""
+        return not (
+            self.miss_count >= _MAX_RESERVING_MISS_COUNT
             or self.has_foreign_frames
             or self.has_failed
-            or has_unicast_part
+            or self.collar.progress.state is TransferState.RECEIVING
         )
 
     def select_message(self, message: OutgoingMessage | None) -> None:

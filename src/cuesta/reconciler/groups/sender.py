@@ -71,9 +71,9 @@ class GroupSender:
     def take_transfer(self, transfer: MemberTransfer, now: float) -> bool:
         """Apply the member's new report. Return whether a group frame will answer it instead of unicast."""
         self.demand.apply_report(transfer, self._round_index)
-        if transfer.needs_unicast or self.demand.prefers_unicast(transfer):
+        if not transfer.may_reserve or self.demand.prefers_unicast(transfer):
             return False
-        return self._reserve_next_window(transfer.collar, now)
+        return self._reserve_next_window(transfer.collar, now) and not transfer.needs_unicast
 
     def _reserve_next_window(self, collar: CollarState, now: float) -> bool:
         """Return whether a gateway is reserved for the first window after the uplink of `collar`."""
@@ -90,7 +90,7 @@ class GroupSender:
         transfers = self.demand.list_transfers(now)
         idle_collars = []
         for transfer in transfers:
-            if transfer.needs_unicast or self.demand.prefers_unicast(transfer):
+            if not transfer.may_reserve or self.demand.prefers_unicast(transfer):
                 continue
             is_polling = transfer.is_polling or self._round_index - 1 in transfer.sent_rounds
             first_round = self._round_index if is_polling else idle_round
