@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from cuesta.lorawan.duty_cycle import MINUTE_S
 from cuesta.lorawan.events import Location, Reception
-from cuesta.lorawan.regions import SubBand
+from cuesta.lorawan.regions import RX2_OFFSET_S, SubBand
 from cuesta.reconciler.airtime.downlink_limit import DownlinkLimitEstimator
 from cuesta.reconciler.airtime.group_frame_support import GroupFrameSupport
 from cuesta.reconciler.airtime.ledger import AirtimeAccount
@@ -96,6 +96,14 @@ class Gateway:
     def get_free_frame_count(self, time: float) -> float:
         limit = self.downlink_limit
         return limit if limit == inf else limit - self.schedule.count_busiest_minute(time)
+
+    def is_reserved_for_groups(self, time: float) -> bool:
+        """Return whether the gateway is full only by group frames that the network server lacks yet."""
+        return (
+            self.schedule.last_group_frame_at >= time - RX2_OFFSET_S
+            and self.get_free_frame_count(time + RX2_OFFSET_S) < 1
+            and self.schedule.count_submitted_frames(time) < self.downlink_limit
+        )
 
     def find_interference(self, frame: Frame) -> Frame | None:
         """Return a neighbour's frame that overlaps `frame` on its channel, preferably a multicast one."""

@@ -25,9 +25,12 @@ class TransmitSchedule:
     def __init__(self, has_off_times: bool) -> None:
         self._frames: list[Frame] = []  # The list is sorted.
         self._starts = array("d")  # A search in this copy of the start times has few cache misses.
+        self.last_group_frame_at = -inf  # The latest start that a group frame has had, even if cancelled.
         self._history_s = HOUR_S if has_off_times else _RATE_INTERVAL_S
 
     def add_frame(self, frame: Frame) -> None:
+        if frame.is_multicast:
+            self.last_group_frame_at = max(self.last_group_frame_at, frame.start)
         index = self._find_index(frame)
         self._frames.insert(index, frame)
         self._starts.insert(index, frame.start)
@@ -48,6 +51,12 @@ class TransmitSchedule:
             index += 1
             count = max(count, index - bisect_right(starts, start - MINUTE_S))
         return count
+
+    def count_submitted_frames(self, time: float) -> int:
+        """Count the frames from a minute before `time`, without group frames that the server lacks yet."""
+        first_index = bisect_right(self._starts, time - MINUTE_S)
+        frames = self._frames[first_index : bisect_right(self._starts, time + MINUTE_S)]
+        return sum(not frame.is_multicast or frame.start < time - RX2_OFFSET_S for frame in frames)
 
     def get_next_start(self, after: float) -> float:
         index = bisect_right(self._starts, after)

@@ -172,8 +172,9 @@ class GroupCoordinator:
         Between steps the caller may handle events. It must stop iterating if the ranch's records change.
         """
         is_formation_due = now >= self._formation_at
-        may_form = is_formation_due and self._is_enabled(now)
-        regrouping = yield from self._formation.plan_regrouping(now, random, may_form)
+        regrouping = yield from self._formation.plan_regrouping(
+            now, random, self._is_enabled(now), is_formation_due
+        )
         if regrouping is None:
             review_at = now + _REVIEW_INTERVAL_S if self.roster.groups else inf
             self._formation_at = review_at if is_formation_due else min(self._formation_at, review_at)
@@ -228,6 +229,8 @@ class GroupCoordinator:
         if member is None:
             if is_enabled and self._formation.can_join(collar, now):
                 self._formation_at = min(self._formation_at, now + _FORMATION_DELAY_S)
+                if self.roster.groups:  # A free slot needs no wait for the rest of the herd.
+                    self._request_maintenance(now + _RETRY_INTERVAL_S)
             # A retired group is left at once, because each change of owner postpones the next one.
             return self._enrollment.build_setup(collar, None, now)
         is_covered = self._links.is_covered(collar, now, member.membership.group)

@@ -64,8 +64,10 @@ class Formation:
             and self._links.is_covered(collar, now)
         )
 
-    def plan_regrouping(self, now: float, random: Random, may_form: bool) -> _Steps[Regrouping | None]:
-        """Without `may_form`, groups are only retired."""
+    def plan_regrouping(
+        self, now: float, random: Random, may_extend: bool, may_form: bool
+    ) -> _Steps[Regrouping | None]:
+        """Without `may_extend`, groups are only retired. With `may_form` as well, new ones are formed."""
         states = []
         retired_addresses = set()
         for state in list(self._roster.groups.values()):
@@ -76,12 +78,13 @@ class Formation:
             yield
         new_records: list[GroupRecord] = []
         extended_records: list[GroupRecord] = []
-        if may_form:
+        if may_extend:
             outgrown = set((yield from self._list_outgrown(states, now)))
             kept_records = [state.record for state in states if state not in outgrown]
             ungrouped_by_herd = yield from self._collect_ungrouped(kept_records)
             extended_records = yield from self._extend_groups(kept_records, ungrouped_by_herd, now)
-            new_records = yield from self._form_groups(kept_records, ungrouped_by_herd, now, random)
+            if may_form:
+                new_records = yield from self._form_groups(kept_records, ungrouped_by_herd, now, random)
         if not (retired_addresses or new_records or extended_records):
             return None
         return Regrouping(

@@ -167,6 +167,8 @@ class Router:
                 routes.append(route)
                 if self._tries_all_gateways:
                     break
+            elif self._table[reception.gateway_id].is_reserved_for_groups(now):
+                return []  # The server would not skip this gateway, and would then refuse the group frame.
         return routes
 
     def _find_route(
