@@ -165,9 +165,9 @@ def test_reserved_group_frames_precede_unicast_and_free_their_slots_if_unused():
 def test_unicast_does_not_rely_on_the_server_to_skip_a_gateway_that_groups_have_reserved():
     ranch = Ranch()
     assert all(reserve_group_frame(ranch, 20 + index) for index in range(6))
-    other = structs.replace(STRONG, gateway_id="far", rssi_dbm=-100.0)
-    assert not ranch.request_payload(ranch.add_collar(FIRST), after_s=1, receptions=(STRONG, other))
-    assert ranch.request_payload(ranch.add_collar(FIRST), after_s=1, receptions=(other,))
+    near, far = Reception("near", -90.0, 9.0), Reception("far", -100.0, 9.0)
+    assert not ranch.request_payload(ranch.add_collar(FIRST), after_s=1, receptions=(near, far))
+    assert ranch.request_payload(ranch.add_collar(FIRST), after_s=1, receptions=(far,))
 
 
 def test_group_frame_takes_its_transmit_interval_and_stays_charged_without_an_event():

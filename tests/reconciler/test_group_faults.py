@@ -11,6 +11,7 @@ from cuesta.protocol.fragment import plan_move_list
 from cuesta.protocol.group_records import RanchGroups
 from cuesta.protocol.move_list import MoveList
 from cuesta.protocol.report import NO_TRANSFER, TransferState
+from cuesta.reconciler.collars.commands import choose_command_payload, record_command
 from cuesta.reconciler.groups.sender import GroupSender
 from cuesta.reconciler.groups.sessions import GroupSessions
 from cuesta.reconciler.settings import EncodingName
@@ -156,3 +157,13 @@ def test_uplinks_between_the_steps_of_a_regrouping_leave_it_valid(herd):
 def test_failed_request_for_a_session_leaves_other_groups_in_service(herd):
     herd.advance(-1).reconciler.groups.record_session_failure(EPOCH + 300)
     assert herd.deliver_edit().groups.assignment_count == COLLAR_COUNT
+
+
+def test_request_for_the_state_has_no_pause_while_a_fence_waits_for_it(herd):
+    collar = herd.collars[0]
+    collar.tracker.needs_whole_state = True
+    request = choose_command_payload(collar, herd.now, blocks_fence=False)
+    record_command(collar, request, herd.now)
+    collar.tracker.needs_whole_state = True
+    assert choose_command_payload(collar, herd.now + 30, blocks_fence=False) is None
+    assert choose_command_payload(collar, herd.now + 30, blocks_fence=True) == request

@@ -350,7 +350,7 @@ class RanchReconciler:
         self, collar: CollarState, uplink: Uplink, now: float, may_skip_delivery: bool
     ) -> bool:
         """Return whether a command answers the new `uplink`."""
-        payload = choose_command_payload(collar, now)
+        payload = choose_command_payload(collar, now, may_skip_delivery and self.is_pending(uplink.dev_eui))
         if payload and self._dispatcher.offer_idle_payload(
             collar, uplink, payload, may_skip_delivery=may_skip_delivery
         ):

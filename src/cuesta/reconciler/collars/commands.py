@@ -22,8 +22,11 @@ _FIRST_PAUSE_S = 120.0
 _MAX_PAUSE_S = 3600.0
 
 
-def choose_command_payload(collar: CollarState, now: float) -> bytes | None:
-    """Return the payload with which to answer the latest uplink, if a command is needed and due."""
+def choose_command_payload(collar: CollarState, now: float, blocks_fence: bool) -> bytes | None:
+    """Return the payload with which to answer the latest uplink, if a command is needed and due.
+
+    `blocks_fence` means that a fence waits until the collar's reports can be read, which allows no pause.
+    """
     tracker, record = get_authenticated_tracker(collar), collar.record
     if tracker is None:
         return None
@@ -35,7 +38,7 @@ def choose_command_payload(collar: CollarState, now: float) -> bytes | None:
     elif not tracker.needs_whole_state:
         collar.command_pause_s = collar.command_due_at = 0.0
         return None
-    if now < collar.command_due_at:
+    if now < collar.command_due_at and not (blocks_fence and command is None):
         return None
     if command is None:
         return _STATE_REQUEST

@@ -10,7 +10,7 @@ from cuesta.reconciler.transfers.delivery import Delivery
 
 # Unicast takes over after this many misses, so no fault of a group can stop a delivery.
 MAX_MISS_COUNT = 2
-_MAX_RESERVING_MISS_COUNT = 8
+_MAX_RESERVING_MISS_COUNT = 4
 
 
 class MemberTransfer(Struct, gc=False):
