@@ -50,3 +50,5 @@ Gateways' limits then apply in real time too. With 60,000 collars at 1,000 uplin
 where dawn has 0.15. The mix is right only near the natural rate, one uplink a second for each 200 collars.
 
 Groups cannot form faster than in real time there. The fleet reports without a pause from the start of the warm-up to the end of the load.
+With 3,000 collars of protocol 3 behind ChirpStack, on eight loopback hosts, a third had heard a group frame after a warm-up of 25 minutes and a load of 7. All 238 group frames of
+the load were in time, with a p99 of 21 ms, and every final state was correct. A fleet that is fully grouped therefore needs well over half an hour on separate hosts.
