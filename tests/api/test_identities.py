@@ -247,3 +247,12 @@ async def test_commands_join_two_ranches_and_log_out(server, ranch, other_ranch,
     assert "signed out" in await run_command(f"people list {options}")
     assert "second person" in await run_command(f"people invite Eva {options}", returns_errors=True)
     assert "2 people are named" in await run_command(f"people remove Eva {options}", 2)
+
+
+async def test_a_programs_token_keeps_a_ranch_that_its_invitation_has_lost(server, ranch, other_ranch):
+    first, phone = await join_both(server, ranch, other_ranch)
+    link = await server.send_request("POST", "/v1/identity/invitations", token=phone["token"])
+    program = await ranch.admin.people.create_token(TokenRequest(person_id=first["person_id"]))
+    await ranch.admin.revoke_token(first["id"])
+    accepted = await accept_code(server, link.json["code"], program.token)
+    assert await get_roles(server, accepted["token"]) == {ranch.id: "farmer", other_ranch.id: "viewer"}

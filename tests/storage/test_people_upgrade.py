@@ -1,12 +1,15 @@
 """The tokens, destinations and events of earlier releases after the migration."""
 
+from cuesta.storage.backups.backup import restore_backup, write_backup
 from cuesta.storage.cooperative.event_stream import EventFilter, list_events
 from cuesta.storage.maintenance.schema import NUMBERED_MIGRATION_IDS, apply_migrations, list_migration_ids
 from cuesta.storage.maintenance.upgrade import migrate
 from cuesta.storage.notifications import outbox
 from cuesta.storage.notifications.destinations import list_destinations
+from cuesta.storage.people.devices import list_devices
 from cuesta.storage.people.tokens import find_tokens, list_tokens
 from tests.support.api import open_database
+from tests.support.storage import FLEET_KEY
 
 RELEASED_ROWS = """
     INSERT INTO ranches VALUES ('north', 'North', 'UTC', 100, 0, 1);
@@ -93,3 +96,20 @@ async def test_upgrade_completes_a_pending_revocation_and_keeps_the_membership(d
             ("Dora", True),
             ("Eva", True),
         ]
+
+
+async def test_restore_over_release_0_4_keeps_a_later_device_and_its_revocation(database_url, tmp_path):
+    async with open_database(database_url) as database:
+        await create_release_0_4(database)
+        await write_backup(database, tmp_path / "backup", FLEET_KEY)
+        async with database.write() as connection:
+            await connection.execute(
+                """INSERT INTO tokens (person_id, ranch_id, name, role, token_hash)
+                SELECT person_id, ranch_id, name, role, 'later' FROM tokens WHERE token_hash = 'dora';
+                UPDATE tokens SET revoked_at = now() WHERE token_hash = 'dora'"""
+            )
+        await restore_backup(database, tmp_path / "backup", replace=True, fleet_key=FLEET_KEY)
+        [device] = await list_devices(database, b"later")
+        assert sorted(record.ranch_id for record in device) == ["north", "south"]
+        assert (await list_destinations(database, "south", "", 1))[0].has_access
+        assert {record.status for record in await find_tokens(database, b"lost")} == {"revoked"}

@@ -178,14 +178,17 @@ async def _move_tokens(connection: Connection, records: Sequence[TokenRecord], a
 
 
 async def _copy_tokens(connection: Connection, records: Sequence[TokenRecord], accepted: TokenRecord) -> None:
-    """Each copy is revoked together with its original."""
+    """Each copy is revoked together with its original.
+
+    No code has its `invitation_hash`, because the invitation can have a revoked row for the same ranch.
+    """
     rows = await connection.fetch(
         f"""INSERT INTO tokens (
             ranch_id, person_id, membership_id, name, role, expires_at, created_by,
             token_hash, invitation_hash, invitation_expires_at, device_id, device_name
         )
         SELECT old.ranch_id, old.person_id, old.membership_id, old.name, old.role, old.expires_at,
-            old.token_id, new.token_hash, new.invitation_hash, now(), new.device_id, new.device_name
+            old.token_id, new.token_hash, sha256(new.token_hash), now(), new.device_id, new.device_name
         FROM tokens old, tokens new WHERE old.token_id = ANY ($1) AND new.token_id = $2
         RETURNING {TOKEN_COLUMNS}""",
         [record.id for record in records],
