@@ -108,9 +108,10 @@ each named after its symptom.
 ## People, notifications and the console
 
 - [People and devices](people-and-devices.md)
+- [One identity across ranches](one-identity.md)
 - [Notifications](notifications.md)
 - [Notifications that always progress](notification-progress.md)
-- [Why an unassigned destination still learns the time of an alert](withheld-alert-times.md)
+- [What an unassigned destination is told after someone has left](withheld-alert-times.md)
 - [The web console](console.md)
 - [The console's load time](console-load-time.md)
 

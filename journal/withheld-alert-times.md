@@ -1,19 +1,24 @@
-# Why an unassigned destination still learns the time of an alert
+# What an unassigned destination is told after someone has left
 
-## Question
+## Problem
 
-Once someone has lost access, an unassigned destination may be theirs. It gets no content, but it is told that there is
-an alert, and of which ranch. Whoever reads that address can learn when a ranch has an event, and nothing else, until an
-owner assigns or removes it.
+Once someone has lost access, an unassigned destination may be theirs, or the only address of a farmer who has stayed. Up to
+release 0.4.2 it got a message without content at each alert. Whoever read it learned when the ranch had an event: two escapes
+after a revocation caused two messages. That was kept for a release, on the argument that silence would lose a present farmer's
+alerts.
 
-## Decision
+## Options
 
-This stays. The address is as likely the only one of a present farmer, and silence would lose that farmer's escape
-alerts. A daily reminder would hide the times, but delay an escape by hours. The manual promises only that the events
-are withheld, and the owners see a banner.
+| Option | Problem |
+|---|---|
+| A message without content at each alert | It leaks the time of each alert, without end. |
+| Silence | A farmer who has stayed does not learn that the alerts have stopped. |
+| A daily reminder | It leaks nothing, but goes on for ever to someone who has left. |
+| Require `person_id`, so that no destination is unassigned | It breaks every documented call, and old destinations remain. |
+| One message when the withholding starts (chosen) | An escape reaches this address only after an owner has assigned it. |
 
-## Who can do what
+The earlier argument had assumed that the first message must wait for an alert. Sent at the departure, it gives the farmer time to
+act before an escape, and tells the one who has left nothing new. The revocation's dialog names the destination, the owners see a
+banner, and the events are kept. The console cannot add an unassigned destination. The second cursor of each recipient became a flag.
 
-A destination that is named after a person is theirs by default, and ends with their access. Only a manager can add an
-unassigned one. Whoever reads it learns the ranch and the time, and can change nothing. An owner ends that by assigning
-or removing it. `tests/notifications/test_known_issues.py` has the expected failure.
+The test is `tests/notifications/test_withheld_alerts.py`, which had been an expected failure.
