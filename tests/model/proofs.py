@@ -30,7 +30,7 @@ async def check_proof(world, step):
     statement = {"incidents": [], "periods": []} if reply.refusal else reply.json["statement"]
     incidents = statement["incidents"]
     errors = []
-    for subject in _list_possible_subjects(ranch.model, step):
+    for subject in _list_possible_subjects(ranch, step):
         try:
             for snapshot in snapshots:
                 _check_snapshot(world, ranch, snapshot, statement, entries, subject(snapshot))
@@ -186,24 +186,27 @@ def _check_incident_causes(world, incidents):
     for incident in incidents:
         uplinks = world.devices[incident["dev_eui"]].delivered_uplinks
         if incident["kind"] == "escaped" and all(
-            uplink.report.containment != "escaped" for uplink in uplinks
+            uplink.report.containment != "escaped" and not uplink.report.escape_count for uplink in uplinks
         ):
             raise MismatchError("proof has an escape that was never reported", str(incident))
 
 
-def _list_possible_subjects(present, step):
+def _list_possible_subjects(ranch, step):
     """Return functions that list the subject's collars in a snapshot. The proof must agree with one.
 
     The id of no present herd names the last herd with collars that had it. The model allows any that had it.
     """
+    present = ranch.model
     if step.subject == "dev_eui":
         return [partial(_list_collar_subjects, present, step.value)]
     if step.subject == "animal_id":
         animal_key = (present.corrected_ear_tags | present.animal_keys).get(step.value)
         return [partial(_list_members, "animal_key", animal_key)]
     herd_keys = sorted(key for herd_id, key in present.herd_names if herd_id == step.value)
-    if step.value in present.herd_keys or not herd_keys:
-        herd_keys = [present.herd_keys.get(step.value)]
+    if step.value in present.herd_keys:
+        herd_keys = [present.herd_keys[step.value]]
+    elif not any(step.value in past.herd_keys and past.list_members(step.value) for past in ranch.snapshots):
+        herd_keys.append(None)  # No period has the id that only an empty herd had.
     return [partial(_list_members, "herd_key", herd_key) for herd_key in herd_keys]
 
 

@@ -53,7 +53,7 @@ async def find_animal_periods(ranch: RanchSnapshot, animal_keys: Collection[str]
 
 
 async def find_herd_key(ranch: RanchSnapshot, herd_id: str) -> str:
-    """Return the herd that has the id `herd_id`, or else the last one that had it."""
+    """Return the herd that has the id `herd_id`, or else the last one with collars that had it."""
     herd_key: str | None = await ranch.connection.fetchval(
         """
         SELECT coalesce(
@@ -65,7 +65,7 @@ async def find_herd_key(ranch: RanchSnapshot, herd_id: str) -> str:
         herd_id,
     )
     if herd_key is None:
-        raise NotFoundError(f"ranch {ranch.ranch_id!r} has never had a herd {herd_id!r}")
+        raise NotFoundError(f"ranch {ranch.ranch_id!r} has no herd {herd_id!r}, and no collar was in one")
     return herd_key
 
 
