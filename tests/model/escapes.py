@@ -25,17 +25,26 @@ async def check_accepted_uplink(world, ranch, name, uplink, is_duplicate):
     previous_count = device.reports.min_escape_count
     device.reports.record_acceptance(report.run_number, report.containment, report.escape_count)
     is_superseded = any(
-        each.report.run_number > report.run_number and each.report.containment != "not_entered"
-        for each in device.delivered_uplinks
+        later.report.run_number > report.run_number and _is_decisive(later.report)
+        for later in device.delivered_uplinks
     )
-    if not (is_superseded or is_duplicate or report.containment == "not_entered"):
-        device.is_reported_escaped = report.containment == "escaped"
+    if not (is_superseded or is_duplicate):
+        if _is_decisive(report):
+            device.is_reported_escaped = report.containment == "escaped"
+        elif report.escape_count and not device.is_reported_escaped:
+            device.is_reported_escaped = None  # The odd count can be from before a reuse or the first report.
     if report.containment == "escaped":
         is_new = device.reports.min_escape_count > previous_count
         await _check_events(world, ranch, name, uplink, is_new)
     if device.is_reported_escaped:
         collar = await world.require_success(ranch, "GET", f"/collars/{name}")
         require_equal("containment after an escape", name, collar["containment"], "escaped")
+
+
+def _is_decisive(report):
+    """Without an enforced fence, only an even escape count shows that no escape is in progress."""
+    has_even_count = report.escape_count is not None and report.escape_count % 2 == 0
+    return has_even_count or report.containment != "not_entered"
 
 
 def _may_be_carried(world, ranch, name, uplink):
