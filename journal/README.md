@@ -70,6 +70,7 @@ each named after its symptom.
 
 - [Ranch ownership and takeover](ranch-ownership.md)
 - [Placing cells on nodes](placement.md)
+- [A control plane that does not grow with the cluster](control-plane.md)
 - [Reaching a surviving load balancer](load-balancing.md)
 - [TLS between load balancers and nodes](node-tls.md)
 - [An ingress that sheds overload](ingress.md)
