@@ -82,3 +82,17 @@ The simulated broker is 110 lines of our own. The library amqtt would add eight 
 
 An empty window is not an event. A collar lists its windows when it transmits, a frame looks its members up by address, and the receiver's time is
 charged at the next uplink. Without group firmware, every gateway frame and confirmation time stayed identical on one cell each of `dawn`, `field` and `storm`.
+
+## Signed groups behind the real servers
+
+`interop` with `collar.group_fraction = 1` and `warmup_s = 1500`, in real time, on the same builds of both servers, at load averages of 30 to 55 on 32 cores.
+The code was that of the first signed backend, before the wide brief report, the longer burst slots and the groups of 64. Each run confirmed all 400
+assignments without a violation, through a redraw and a killed node. Figures are real / simulated, from one run each.
+
+| Server | Assignments served by group frames | Group frames | Downlinks per confirmation | p50, s | p99, s |
+|---|---|---|---|---|---|
+| The Things Stack | 260 / 295 | 87 / 101 | 0.33 / 0.28 | 300 / 152 | 637 / 328 |
+| ChirpStack | 247 / 298 | 93 / 108 | 0.20 / 0.28 | 223 / 246 | 379 / 637 |
+
+So both servers carry frame counters below 65,536 under the keys of a session period, and the collars verify the signatures. The latencies differ in both
+directions, as they did before, because each run draws its few burst times anew. No run crossed the end of a session period on purpose, or had a gateway without GPS.
