@@ -74,6 +74,7 @@ written from the same rules, so it finds faults of the implementation and not of
 | 0 to 5, with each of seven faults put into the backend | | Every fault was found, by 3 to 6 of the 6 sequences |
 | 1000 to 1399 | About 32,000 | 4 failed with a 500. The copy of a program's token took the hash of an invitation that had a revoked row for that ranch. No access was wrong. |
 | 1097, 1301, 1313 and 1385, after the fix | 320 | Passed |
+| 2000 to 2399, after the fix | 32,000 | Passed |
 
 The sequences have no expiry, no concurrency and no restores. `tests/storage/test_access_after_restores.py` has sign-outs between
 restores.
