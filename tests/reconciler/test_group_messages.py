@@ -8,6 +8,7 @@ from cuesta.protocol.fence import Assignment
 from cuesta.protocol.v3.group_frames import decode_group_frame, divide_message, encode_group_frame
 from cuesta.protocol.v3.membership import SESSION_PERIOD_ROUNDS
 from cuesta.protocol.v3.signatures import SigningKey
+from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.groups.sessions import GroupSessions
 from tests.reconciler.test_groups import SETTLED_S, Herd, find_idle_burst_s, record_frames
 from tests.support.fences import create_paddock
@@ -62,6 +63,14 @@ def test_message_is_signed_once_unless_tags_are_shorter(member_count, signature_
     assert rollout.list_versions() == [1] * member_count
     assert (len(signed_data), len(rollout.list_message_ids())) == (signature_count, 1)
     assert rollout.unicast_payloads == []
+
+
+def test_members_with_another_public_key_get_tags(monkeypatch, signed_data):
+    rollout = Rollout()
+    monkeypatch.setattr(CollarState, "has_signing_key", False)
+    rollout.advance_past_round(5)
+    assert rollout.list_versions() == [1] * 24
+    assert (signed_data, len(rollout.list_message_ids())) == ([], 1)
 
 
 @pytest.mark.parametrize("member_count", [24, 8])

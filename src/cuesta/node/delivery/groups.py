@@ -117,6 +117,7 @@ class GroupRunner:
             previous_periods, periods = sessions.periods, sessions.get_needed_periods(now)
             for period in sorted(periods):
                 await self._multicast.ensure_session(ranch.ranch_id, sessions.build_session(period))
+            sessions.record_periods(periods | previous_periods)  # A failed deletion must not stop the group.
             await self._delete_sessions(ranch, sessions, previous_periods - periods)
             sessions.record_periods(periods)
             if periods != previous_periods:

@@ -67,6 +67,7 @@ class GroupCoordinator:
         self._changed_addresses: set[int] = set()
         self._maintenance_at = inf
         self._formation_at = inf
+        self._has_ungrouped = False  # A collar that could join a group was heard since the last pass.
         self._session_retry_at = 0.0
 
     def update_groups(self, ranch_groups: RanchGroups) -> None:
@@ -172,10 +173,10 @@ class GroupCoordinator:
         Between steps the caller may handle events. It must stop iterating if the ranch's records change.
         """
         is_formation_due = now >= self._formation_at
-        regrouping = yield from self._formation.plan_regrouping(
-            now, random, self._is_enabled(now), is_formation_due
-        )
+        may_extend = self._is_enabled(now) and (is_formation_due or self._has_ungrouped)
+        regrouping = yield from self._formation.plan_regrouping(now, random, may_extend, is_formation_due)
         if regrouping is None:
+            self._has_ungrouped = False
             review_at = now + _REVIEW_INTERVAL_S if self.roster.groups else inf
             self._formation_at = review_at if is_formation_due else min(self._formation_at, review_at)
             self._maintenance_at = inf
@@ -230,6 +231,7 @@ class GroupCoordinator:
             if is_enabled and self._formation.can_join(collar, now):
                 self._formation_at = min(self._formation_at, now + _FORMATION_DELAY_S)
                 if self.roster.groups:  # A free slot needs no wait for the rest of the herd.
+                    self._has_ungrouped = True
                     self._request_maintenance(now + _RETRY_INTERVAL_S)
             # A retired group is left at once, because each change of owner postpones the next one.
             return self._enrollment.build_setup(collar, None, now)
