@@ -1,4 +1,4 @@
-"""A node replaces each group's multicast session ahead of its period, and deletes the ones that have ended."""
+"""A node creates the next session of a group ahead of its period, and deletes those that have ended."""
 
 from types import SimpleNamespace
 
