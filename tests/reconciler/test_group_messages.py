@@ -8,6 +8,7 @@ from cuesta.protocol.fence import Assignment
 from cuesta.protocol.v3.group_frames import decode_group_frame, divide_message, encode_group_frame
 from cuesta.protocol.v3.membership import SESSION_PERIOD_ROUNDS
 from cuesta.protocol.v3.signatures import SigningKey
+from cuesta.reconciler.airtime.gateways import Gateway
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.groups.sessions import GroupSessions
 from tests.reconciler.test_groups import SETTLED_S, Herd, find_idle_burst_s, record_frames
@@ -166,3 +167,11 @@ def test_group_keeps_its_reservations_after_a_burst_whose_frames_were_refused():
     cell.send_multicast_frame = send_frame
     rollout.advance_past_round(15)
     assert rollout.list_versions() == [1] * 24
+
+
+def test_reserved_slot_is_used_although_the_gateway_seems_full_at_the_decision(monkeypatch):
+    rollout = Rollout()
+    rollout.herd.advance(rollout.burst_s - 1)
+    monkeypatch.setattr(Gateway, "get_free_frame_count", lambda *_: 0)
+    rollout.advance_past_round(1)
+    assert len(rollout.frames) == 2

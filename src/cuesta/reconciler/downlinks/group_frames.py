@@ -30,13 +30,19 @@ class GroupFrames:
         self._submitted: dict[int, Downlink] = {}  # These frames have no result yet. The key is their id.
 
     def has_capacity(
-        self, gateway_id: str, window: Window, transmit_at: float, payload_bytes: int, now: float
+        self,
+        gateway_id: str,
+        window: Window,
+        transmit_at: float,
+        payload_bytes: int,
+        now: float,
+        has_slot: bool = False,
     ) -> bool:
         frame = self._build_transmission(gateway_id, window, transmit_at, payload_bytes)
         gateway = frame.gateway
         off_time_factor = max(window.off_time_factor, window.gateway_off_time_factor)
         return (
-            gateway.get_free_frame_count(frame.start) >= 1
+            (has_slot or gateway.get_free_frame_count(frame.start) >= 1)
             and frame.airtime_s <= self._gateways.get_free_airtime_s(gateway, window.sub_band, now)
             and not gateway.schedule.find_overlap(frame.start, frame.airtime_s)
             and not gateway.schedule.breaks_off_time(frame.frame, off_time_factor)
@@ -56,10 +62,17 @@ class GroupFrames:
         transmit_at: float,
         payload_bytes: int,
         now: float,
+        has_slot: bool = False,
     ) -> Downlink | None:
-        """Return None unless all gateways have capacity. A frame that is not submitted is released later."""
+        """Return None unless all gateways have capacity. A frame that is not submitted is released later.
+
+        With `has_slot`, the frame replaces one that was reserved for this time. The count of frames
+        has a margin, so it could refuse that slot now, although every later frame has left room for it.
+        """
         self._tracker.expire_downlinks(now)
-        if not all(self.has_capacity(each, window, transmit_at, payload_bytes, now) for each in gateway_ids):
+        if not all(
+            self.has_capacity(each, window, transmit_at, payload_bytes, now, has_slot) for each in gateway_ids
+        ):
             return None
         transmissions = [
             self._build_transmission(each, window, transmit_at, payload_bytes) for each in gateway_ids

@@ -61,6 +61,7 @@ class GroupSender:
         self._reservations: dict[tuple[int, int], Downlink] = {}  # The key is the round and the window index.
         self._needs: list[Need] = []  # The earlier windows of this round have left these needs.
         self._untested: list[tuple[Member, CollarState]] = []
+        self._held_slot: tuple[str | None, GroupWindow] | None = None  # The latest reservation that was due.
         self._last_frame: _SentFrame | None = None
         self._start_round(now)
 
@@ -116,6 +117,7 @@ class GroupSender:
         self._last_frame = None
         window_index = self._schedule.window_count - 1 - len(self._windows)
         if reservation := self._reservations.pop((self._round_index, window_index), None):
+            self._held_slot = reservation.gateway_id, window
             self._frames.cancel_frame(reservation)  # Its capacity is now free for the best gateway's frame.
         if window_index == 0:
             self._evaluate_burst(now)
@@ -190,7 +192,13 @@ class GroupSender:
             if self._frames.has_interference(gateway_id, self._window, window.start_ms / 1000, payload_bytes):
                 continue
             if downlink := self._frames.reserve_frame(
-                self._queue_key, [gateway_id], self._window, window.start_ms / 1000, payload_bytes, now
+                self._queue_key,
+                [gateway_id],
+                self._window,
+                window.start_ms / 1000,
+                payload_bytes,
+                now,
+                has_slot=self._held_slot == (gateway_id, window),
             ):
                 return downlink
         return None
