@@ -17,6 +17,13 @@ uint32_t read_version(BitReader *reader) {
     return DEFECT(truncates_version_to_24_bits) ? version & 0xffffff : version;
 }
 
+uint32_t read_small_version(BitReader *reader) {
+    if (!read_bits(reader, 1)) return read_bits(reader, 13);
+    uint32_t version = read_version(reader);
+    if (DEFECT(rejects_overlong_small_version) && version < 1 << 13) reader->is_malformed = true;
+    return version;
+}
+
 int64_t read_rice(BitReader *reader, int k) {
     int64_t quotient = 0;
     while (!read_bits(reader, 1) && !reader->is_malformed) quotient++;

@@ -59,9 +59,9 @@ static Fence read_shape(BitReader *reader, const Body *body, bool is_delta) {
     if (is_delta) {
         base = find_fence(reader, body, read_bits(reader, 32), UINT32_MAX);
         reject_if(reader, !fence.ring_count && DEFECT(rejects_delta_without_rings));
-        reject_if(reader, ram.transfer.is_raw && DEFECT(rejects_delta_in_raw_transfer));
+        reject_if(reader, body->transfer.is_raw && DEFECT(rejects_delta_in_raw_transfer));
         if (DEFECT(base_becomes_most_recent)) add_to_library(base);
-    } else if (ram.transfer.is_raw || !fence.ring_count) {
+    } else if (body->transfer.is_raw || !fence.ring_count) {
         while (index < fence.corner_count) fence.corners[index++] = read_point(reader);
         return fence;
     } else {
@@ -78,13 +78,13 @@ static Fence read_shape(BitReader *reader, const Body *body, bool is_delta) {
 }
 
 /* Decode a fence body into `body`, and return its expected checksum. */
-static uint32_t read_fence_body(BitReader *reader, const Credentials *credentials, Body *body) {
+static uint32_t read_fence_body(BitReader *reader, Body *body) {
     bool is_delta = read_bits(reader, 1);
-    Move move = {.version = ram.transfer.version, .has_time = read_bits(reader, 1)};
+    Move move = {.version = body->transfer.version, .has_time = read_bits(reader, 1)};
     if (move.has_time) move.time = read_bits(reader, 32);
     move.fence = read_shape(reader, body, is_delta);
     body->moves[body->move_count++] = move;
-    return compute_move_tag(credentials, DOMAIN_MOVE, &move);
+    return compute_move_tag(DOMAIN_MOVE, &move);
 }
 
 static const Fence *get_preceding_fence(const Body *body) {
@@ -123,9 +123,9 @@ static void read_entry(BitReader *reader, Body *body, Move move) {
 }
 
 /* Decode a move list into `body`, and return its expected checksum. */
-static uint32_t read_move_list(BitReader *reader, const Credentials *credentials, Body *body) {
+static uint32_t read_move_list(BitReader *reader, Body *body) {
     read_bits(reader, 6);
-    Move move = {.version = ram.transfer.version, .has_time = read_bits(reader, 1)};
+    Move move = {.version = body->transfer.version, .has_time = read_bits(reader, 1)};
     if (move.has_time) {
         body->has_due_flag = read_bits(reader, 1);
         move.time = read_bits(reader, 32);
@@ -148,35 +148,30 @@ static uint32_t read_move_list(BitReader *reader, const Credentials *credentials
         read_entry(reader, body, move);
     }
 
-    const Credentials *move_credentials = DEFECT(inner_tags_use_collar_key) ? &secure_element.credentials : credentials;
     uint8_t tags[4 * MAX_BODY_MOVES] = {0};
     for (int i = 0; i < body->move_count; i++)
-        store_uint32(tags + 4 * i, compute_move_tag(move_credentials, DOMAIN_MOVE, &body->moves[i]));
-    return compute_tag(credentials, DOMAIN_MOVE_LIST, ram.transfer.version, body->has_due_flag, tags,
-                       4 * body->move_count);
+        store_uint32(tags + 4 * i, compute_move_tag(DOMAIN_MOVE, &body->moves[i]));
+    return compute_tag(DOMAIN_MOVE_LIST, body->transfer.version, body->has_due_flag, tags, 4 * body->move_count);
 }
 
-/* Decode the body of ram.transfer. Return false if it is malformed or its checksum is wrong. */
-bool decode_body(const uint8_t *bytes, int size, Body *body) {
-    if (size <= 4 || size > (DEFECT(limits_body_to_255_bytes) ? 255 : MAX_BODY_BYTES)) return false;
-    BitReader reader = {.bytes = bytes, .bit_count = 8 * (size - 4)};
+/* Decode the `size` bytes of a body that precede its checksum. Return false if it is malformed. */
+bool decode_body(const uint8_t *bytes, int size, Transfer transfer, Body *body) {
+    if (size <= 0 || size + 4 > (DEFECT(limits_body_to_255_bytes) ? 255 : MAX_BODY_BYTES)) return false;
+    BitReader reader = {.bytes = bytes, .bit_count = 8 * size};
     body->move_count = body->kept_count = 0;
     body->has_due_flag = false;
-    bool is_move_list = capabilities.is_protocol_2 && (bytes[0] >> 2 & 0x1f) == 0x0f;
-    bool has_group_checksum = ram.checksum_members && !(DEFECT(group_fence_body_uses_collar_key) && !is_move_list);
-    Credentials credentials =
-        has_group_checksum ? get_group_credentials(ram.checksum_members) : secure_element.credentials;
-    uint32_t expected_checksum =
-        is_move_list ? read_move_list(&reader, &credentials, body) : read_fence_body(&reader, &credentials, body);
+    body->transfer = transfer;
+    body->is_move_list = capabilities.is_protocol_2 && (bytes[0] >> 2 & 0x1f) == 0x0f;
+    body->checksum = body->is_move_list ? read_move_list(&reader, body) : read_fence_body(&reader, body);
     reject_if(&reader, read_bits(&reader, -reader.offset & 7) && !DEFECT(accepts_nonzero_padding));
     reject_if(&reader, reader.offset != reader.bit_count && !DEFECT(accepts_trailing_bytes));
-    if (reader.is_malformed) return false;
+    return !reader.is_malformed;
+}
 
+bool verify_checksum(const Body *body, uint32_t checksum) {
     if (DEFECT(skips_removal_checksum) && !body->moves[0].fence.ring_count) return true;
-    if (DEFECT(skips_group_checksum) && has_group_checksum) return true;
-    if (DEFECT(skips_delta_checksum) && bytes[0] & 0x80) return true;
-    if (DEFECT(skips_move_list_checksum) && is_move_list) return true;
-    uint32_t difference = expected_checksum ^ load_uint32(bytes + size - 4);
+    if (DEFECT(skips_move_list_checksum) && body->is_move_list) return true;
+    uint32_t difference = body->checksum ^ checksum;
     if (DEFECT(ignores_first_checksum_byte)) difference <<= 8;
     if (DEFECT(ignores_last_checksum_byte)) difference >>= 8;
     return !difference;

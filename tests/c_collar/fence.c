@@ -83,12 +83,15 @@ static void build_crc_table(uint32_t *table) {
     }
 }
 
-uint32_t compute_fingerprint(const Fence *fence) {
+uint32_t compute_crc(const uint8_t *bytes, int size) {
     static uint32_t table[256];
     if (!table[1]) build_crc_table(table);
-    uint8_t bytes[MAX_CANONICAL_BYTES];
-    int size = encode_canonical(fence, bytes);
     uint32_t crc = UINT32_MAX;
     for (int i = 0; i < size; i++) crc = crc >> 8 ^ table[(crc ^ bytes[i]) & 0xff];
     return ~crc;
+}
+
+uint32_t compute_fingerprint(const Fence *fence) {
+    uint8_t bytes[MAX_CANONICAL_BYTES];
+    return compute_crc(bytes, encode_canonical(fence, bytes));
 }

@@ -4,7 +4,10 @@
 
 #include "collar.h"
 
-#define USAGE "collar CAPABILITIES [DEFECT], where CAPABILITIES is protocol-1, protocol-1-large or 6 hexadecimal digits"
+#define PROTOCOL_3_PREFIX "protocol-3-"
+#define USAGE                                                                                                \
+    "collar CAPABILITIES [DEFECT], where CAPABILITIES is protocol-1, protocol-1-large, 6 hexadecimal digits " \
+    "for protocol 2, or " PROTOCOL_3_PREFIX " and 6 hexadecimal digits"
 
 enum { MAX_LINE_BYTES = 1024 };
 
@@ -24,10 +27,13 @@ static Capabilities parse_capabilities(const char *text) {
     if (!strcmp(text, "protocol-1")) return protocol_1;
     protocol_1.max_downlink_bytes = MAX_DOWNLINK_BYTES;
     if (!strcmp(text, "protocol-1-large")) return protocol_1;
+    bool is_protocol_3 = !strncmp(text, PROTOCOL_3_PREFIX, strlen(PROTOCOL_3_PREFIX));
+    if (is_protocol_3) text += strlen(PROTOCOL_3_PREFIX);
     char *end;
     uint32_t field = strtoul(text, &end, 16);
     Capabilities parsed = {
         .is_protocol_2 = true,
+        .is_protocol_3 = is_protocol_3,
         .field = field,
         .library_size = (field >> 19 & 31) * 8,
         .plan_size = field >> 14 & 31,
@@ -40,7 +46,7 @@ static Capabilities parse_capabilities(const char *text) {
         .has_groups = field & 1,
     };
     if (*end || end != text + 6 || !parsed.library_size || !parsed.plan_size || parsed.max_downlink_bytes < 51 ||
-        parsed.max_downlink_bytes > MAX_DOWNLINK_BYTES)
+        parsed.max_downlink_bytes > MAX_DOWNLINK_BYTES || (parsed.has_groups && !is_protocol_3))
         exit_with_error("invalid CAPABILITIES", text);
     return parsed;
 }
@@ -82,19 +88,19 @@ static void print_hex(const uint8_t *bytes, int size) {
     puts(size ? "" : "-");
 }
 
-static void clear_ram(void) {
-    ram = (Ram){.section_queue = {SECTION_ACTIVE, SECTION_PROGRESS, SECTION_STORED, SECTION_TELEMETRY}};
-    ram.fix_error_m = 1;
+static void handle_reset(void) {
+    reset_collar();
+    read_hex(secure_element.dev_eui, sizeof secure_element.dev_eui);
+    read_hex(secure_element.key, sizeof secure_element.key);
+    if (capabilities.is_protocol_3) printf("%06" PRIx32 " %d.0.0\n", capabilities.field, FIRMWARE_MAJOR_VERSION);
+    else if (capabilities.is_protocol_2) printf("%06" PRIx32 "\n", capabilities.field);
+    else puts("-");
 }
 
-static void handle_reset(void) {
-    clear_ram();
-    memset(&flash, 0, sizeof flash);
-    secure_element.highest_version = 0;
-    read_hex(secure_element.credentials.identifier, sizeof secure_element.credentials.identifier);
-    read_hex(secure_element.credentials.key, sizeof secure_element.credentials.key);
-    if (capabilities.is_protocol_2) printf("%06" PRIx32 "\n", capabilities.field);
-    else puts("-");
+static void handle_provision(void) {
+    read_hex(secure_element.public_key, PUBLIC_KEY_BYTES);
+    secure_element.has_public_key = true;
+    puts("ok");
 }
 
 static void handle_time(void) {
@@ -104,6 +110,8 @@ static void handle_time(void) {
     if (ram.has_valid_time) ram.clock = atoll(clock);
     if (DEFECT(timer_follows_clock) && ram.has_valid_time) ram.timer = ram.clock;
     expire_transfer();
+    expire_group_state();
+    expire_pulse_period();
     activate_stored_moves(0);
     puts("ok");
 }
@@ -153,16 +161,24 @@ static void handle_slot(void) {
     printf("%" PRId64 "\n", compute_slot_start(spreading_factor, read_integer()));
 }
 
+static void handle_stimulus(void) { puts(give_stimulus(!strcmp(read_argument(), "pulse")) ? "given" : "withheld"); }
+
+static void handle_motion(void) {
+    set_motion(!strcmp(read_argument(), "still"));
+    puts("ok");
+}
+
 static void handle_group(void) {
+    uint32_t session_period = read_integer();
     const Membership *membership = &flash.membership;
     if (!membership->label) {
         puts("-");
         return;
     }
     printf("%08" PRIx32, membership->address);
-    for (int domain = DOMAIN_NETWORK_KEY; domain <= DOMAIN_APPLICATION_KEY; domain++) {
+    for (int prefix = DERIVE_NETWORK_KEY; prefix <= DERIVE_APPLICATION_KEY; prefix++) {
         uint8_t session_key[KEY_BYTES];
-        derive_session_key(domain, session_key);
+        derive_session_key(prefix, session_period, session_key);
         putchar(' ');
         for (int i = 0; i < KEY_BYTES; i++) printf("%02x", session_key[i]);
     }
@@ -176,7 +192,7 @@ static void handle_burst(void) {
         puts("-");
         return;
     }
-    printf("%" PRId64 " %d", burst.uplink_ms, burst.channel_number);
+    printf("%" PRId64 " %d %" PRIu32, burst.uplink_ms, burst.channel_number, burst.session_period);
     for (int i = 0; i < flash.membership.window_count; i++)
         printf(" %" PRId64 " %" PRIu32, burst.windows[i].time_ms, burst.windows[i].first_counter);
     putchar('\n');
@@ -184,37 +200,16 @@ static void handle_burst(void) {
 
 static void handle_frame(void) {
     uint8_t payload[MAX_LINE_BYTES / 2];
-    puts(receive_group_frame(payload, read_hex(payload, sizeof payload)) ? "named" : "ignored");
+    puts(receive_group_frame(payload, read_hex(payload, sizeof payload)) ? "taken" : "ignored");
 }
 
 static void handle_reboot(void) {
-    const Ram previous = ram;
-    clear_ram();
-    if (DEFECT(reboot_keeps_tag_counter)) ram.tag_counter = previous.tag_counter;
-    if (DEFECT(reboot_keeps_receipt_cursor)) ram.last_earlier_version = previous.last_earlier_version;
-    if (DEFECT(reboot_keeps_one_open_fence)) flash.open_count = MIN(flash.open_count, 1);
-    if (DEFECT(reboot_loses_zones_of_open_fence)) flash.open[0].armed_zones = 0;
-    if (DEFECT(reboot_keeps_hint)) ram.hint = previous.hint;
-    if (DEFECT(reboot_keeps_runs)) memcpy(ram.runs, previous.runs, sizeof ram.runs);
-    if (DEFECT(reboot_keeps_last_containment)) ram.last_containment = previous.last_containment;
-    if (DEFECT(reboot_keeps_heard)) ram.has_heard_group = previous.has_heard_group;
-    if (DEFECT(reboot_loses_membership)) flash.membership = (Membership){0};
-    if (DEFECT(reboot_loses_correction_flag)) flash.active.is_correction = false;
-    if (DEFECT(reboot_loses_stored_set)) flash.stored[0].reference_count = 0;
-    if (DEFECT(reboot_loses_entered)) flash.has_entered = false;
-    if (DEFECT(reboot_loses_stored_moves)) flash.stored_count = 0;
-    if (DEFECT(reboot_loses_library)) flash.library_count = 0;
-    if (DEFECT(reboot_loses_open_fences)) flash.open_count = 0;
-    if (DEFECT(reboot_loses_armed_zones)) flash.armed_zones = 0;
+    reboot_collar();
     puts("ok");
 }
 
 static void handle_erase(void) {
-    const Membership previous_membership = flash.membership;
-    clear_ram();
-    memset(&flash, 0, sizeof flash);
-    if (DEFECT(erase_keeps_membership)) flash.membership = previous_membership;
-    if (DEFECT(erase_loses_highest_version)) secure_element.highest_version = 0;
+    erase_flash();
     puts("ok");
 }
 
@@ -228,6 +223,7 @@ static void run_command(char *line) {
         {"interval", handle_interval}, {"slot", handle_slot},     {"reboot", handle_reboot},
         {"erase", handle_erase},       {"error", handle_error},   {"power", handle_power},
         {"group", handle_group},       {"burst", handle_burst},   {"frame", handle_frame},
+        {"provision", handle_provision}, {"stimulus", handle_stimulus}, {"motion", handle_motion},
     };
     const char *name = strtok(line, " \r\n");
     for (size_t i = 0; name && i < sizeof commands / sizeof *commands; i++)

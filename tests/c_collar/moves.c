@@ -31,6 +31,7 @@ static void activate_move(const Move *move) {
     if (DEFECT(receipt_covers_actual_activation_time) && move->has_time) flash.active.time = ram.clock;
     if (DEFECT(activation_starts_acknowledging)) start_acknowledging();
     if (!DEFECT(activation_keeps_tag_counter)) ram.tag_counter = 12;
+    if (!DEFECT(activation_makes_no_receipt_pending)) raise_receipt_counts();
 }
 
 /* Return the length of the prefix of `moves` that is due, by the clock or by a version of at most `due_version`. */
@@ -53,6 +54,8 @@ void activate_stored_moves(uint32_t due_version) {
     if (DEFECT(activates_only_first_due_move)) due_count = MIN(due_count, 1);
     apply_moves(flash.stored, flash.stored_count, due_count);
 }
+
+uint32_t get_stored_version(void) { return flash.stored_count ? flash.stored[flash.stored_count - 1].version : 0; }
 
 bool accept_body(const Body *body) {
     static Move moves[MAX_PLAN_SIZE + 1 + MAX_BODY_MOVES];

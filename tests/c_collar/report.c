@@ -3,7 +3,7 @@
 
 typedef enum { KIND_SHORT, KIND_TAGGED, KIND_FULL, KIND_ANNOUNCEMENT } ReportKind;
 
-static void write_progress(BitWriter *writer) {
+void write_progress(BitWriter *writer) {
     int state = ram.fragment_bitmap ? 1 : ram.failure_state;
     write_bits(writer, state, 2);
     if (!state) return;
@@ -99,72 +99,59 @@ static BitWriter send_protocol_1_report(int size_limit, const Telemetry *telemet
 }
 
 /* Return the fields whose change calls for an announcement, packed into one integer. */
-static uint32_t get_status_bits(void) {
-    int label = DEFECT(label_change_is_not_announced) ? 0 : flash.membership.label;
-    bool has_heard = ram.has_heard_group && !DEFECT(heard_change_is_not_announced);
-    return label << 4 | has_heard << 3 | ram.has_valid_time << 2 | MIN(flash.open_count, 2);
-}
-
-static void write_status(BitWriter *writer, ReportKind kind) {
-    write_bits(writer, ram.has_valid_time, 1);
-    bool omits_group_fields = (DEFECT(short_report_omits_group_fields) && kind == KIND_SHORT) ||
-                              (DEFECT(announcement_omits_group_fields) && kind == KIND_ANNOUNCEMENT) ||
-                              (DEFECT(group_fields_need_valid_time) && !ram.has_valid_time);
-    if (flash.membership.label && !omits_group_fields) {
-        write_bits(writer, 3, 2);
-        write_bits(writer, flash.membership.label, 7);
-        write_bits(writer, ram.has_heard_group, 1);
-    }
-    bool hides_open_fences = DEFECT(member_reports_no_open_fences) && flash.membership.label;
-    write_bits(writer, hides_open_fences ? 0 : MIN(flash.open_count, 2), 2);
-}
+static uint32_t get_status_bits(void) { return ram.has_valid_time << 2 | MIN(flash.open_count, 2); }
 
 /* Return the stored move of the earlier receipt at `index` in the next report. */
-static const Move *get_earlier_move(int index) {
+const Move *get_earlier_move(int index) {
     int earlier_count = flash.stored_count - 1, start = 0;
     while (start < earlier_count && flash.stored[start].version <= ram.last_earlier_version) start++;
     return &flash.stored[(start + index) % earlier_count];
 }
 
-static void write_stored_moves(BitWriter *writer, ReportKind kind, int receipt_count) {
+void write_stored_moves(BitWriter *writer, bool has_receipts, int earlier_receipt_count) {
     write_bits(writer, flash.stored_count > 0, 1);
     if (!flash.stored_count) return;
     const Move *newest = &flash.stored[flash.stored_count - 1];
     write_small_version(writer, newest->version);
-    if (kind == KIND_SHORT) return;
+    if (!has_receipts) return;
     write_bits(writer, compute_receipt(DOMAIN_STORED, newest), 32);
-    write_bits(writer, receipt_count, 3);
-    for (int i = 0; i < receipt_count; i++) {
+    write_bits(writer, earlier_receipt_count, 3);
+    for (int i = 0; i < earlier_receipt_count; i++) {
         write_small_version(writer, get_earlier_move(i)->version);
         write_bits(writer, compute_receipt(DOMAIN_STORED, get_earlier_move(i)), 32);
     }
 }
 
-static void write_position(BitWriter *writer, ReportKind kind, const Telemetry *telemetry) {
-    if (!telemetry->position) {
-        write_bits(writer, 0, 2);
-        return;
-    }
+/* Find the two 12-bit values of a relative position. Return false unless the fix is contained and they are in range. */
+bool find_offset(const Telemetry *telemetry, Point *offset) {
+    if (!telemetry->position) return false;
     Point position = *telemetry->position, origin = flash.active.fence.corners[0];
     int32_t x = position.x - origin.x, y = position.y - origin.y;
     if (!DEFECT(relative_position_ignores_antimeridian)) x = reduce_longitude(x);
     int minimum = -2048 + DEFECT(relative_minimum_off_by_one), maximum = 2047 + DEFECT(relative_maximum_off_by_one);
     bool is_contained = telemetry->containment == CONTAINED ||
                         (DEFECT(escaped_position_is_relative) && telemetry->containment == ESCAPED);
-    if (kind != KIND_FULL && is_contained && MIN(x, y) >= minimum && x <= maximum && y <= maximum) {
+    *offset = (Point){x + 2048, y + 2048};
+    return is_contained && MIN(x, y) >= minimum && x <= maximum && y <= maximum;
+}
+
+void write_position(BitWriter *writer, bool allows_offset, const Telemetry *telemetry) {
+    Point offset;
+    if (!telemetry->position) {
+        write_bits(writer, 0, 2);
+    } else if (allows_offset && find_offset(telemetry, &offset)) {
         write_bits(writer, 1, 2);
-        write_bits(writer, x + 2048, 12);
-        write_bits(writer, y + 2048, 12);
+        write_bits(writer, offset.x << 12 | offset.y, 24);
     } else {
         write_bits(writer, 1, 1);
-        write_point(writer, position);
+        write_point(writer, *telemetry->position);
     }
 }
 
 static BitWriter encode_protocol_2_report(ReportKind kind, int receipt_count, const Telemetry *telemetry) {
     BitWriter writer = {0};
     write_bits(&writer, 0, 4);
-    write_status(&writer, kind);
+    write_bits(&writer, get_status_bits(), 3);
     write_bits(&writer, kind, 2);
     if (kind != KIND_ANNOUNCEMENT) {
         write_bits(&writer, telemetry->containment, 2);
@@ -172,8 +159,8 @@ static BitWriter encode_protocol_2_report(ReportKind kind, int receipt_count, co
         if (flash.active.version && kind != KIND_SHORT)
             write_bits(&writer, compute_receipt(DOMAIN_ACTIVE, &flash.active), 32);
         write_progress(&writer);
-        write_stored_moves(&writer, kind, receipt_count);
-        write_position(&writer, kind, telemetry);
+        write_stored_moves(&writer, kind != KIND_SHORT, receipt_count);
+        write_position(&writer, kind != KIND_FULL, telemetry);
     }
     if (kind == KIND_FULL) write_bits(&writer, telemetry->battery_percent, 7);
     if (kind >= KIND_FULL) write_bits(&writer, capabilities.field, 24);
@@ -217,10 +204,10 @@ static BitWriter send_protocol_2_report(ReportKind kind, int size_limit, const T
 }
 
 static BitWriter dispatch_report(int size_limit, const Telemetry *telemetry) {
+    if (capabilities.is_protocol_3) return send_protocol_3_report(size_limit, telemetry);
     if (capabilities.is_protocol_2) {
         BitWriter trial = encode_protocol_2_report(DEFECT(size_check_uses_selected_kind) ? select_kind() : KIND_FULL,
                                                    0, telemetry);
-        if (DEFECT(size_check_omits_group_fields) && flash.membership.label) trial.bit_count -= 10;
         if (get_byte_count(&trial) <= size_limit) return send_protocol_2_report(select_kind(), size_limit, telemetry);
         if (is_announcement_due()) return send_protocol_2_report(KIND_ANNOUNCEMENT, size_limit, telemetry);
     }

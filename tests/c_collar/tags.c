@@ -60,21 +60,19 @@ void compute_cmac(const uint8_t *key, const uint8_t *message, int size, uint8_t 
     encrypt_block(key, cmac);
 }
 
-void compute_full_tag(const Credentials *credentials, int domain, uint32_t version, uint32_t argument,
-                      const uint8_t *data, int size, uint8_t *cmac) {
+void compute_full_tag(int domain, uint32_t version, uint32_t argument, const uint8_t *data, int size, uint8_t *cmac) {
     uint8_t message[HEADER_BYTES + 4 * MAX_BODY_MOVES]; /* The checksum of a move list has the longest data. */
     message[0] = domain;
-    memcpy(message + 1, credentials->identifier, sizeof credentials->identifier);
+    memcpy(message + 1, secure_element.dev_eui, sizeof secure_element.dev_eui);
     store_uint32(message + 9, version);
     store_uint32(message + 13, argument);
     if (size) memcpy(message + HEADER_BYTES, data, size);
-    compute_cmac(credentials->key, message, HEADER_BYTES + size, cmac);
+    compute_cmac(secure_element.key, message, HEADER_BYTES + size, cmac);
 }
 
-uint32_t compute_tag(const Credentials *credentials, int domain, uint32_t version, uint32_t argument,
-                     const uint8_t *data, int size) {
+uint32_t compute_tag(int domain, uint32_t version, uint32_t argument, const uint8_t *data, int size) {
     uint8_t cmac[BLOCK_BYTES];
-    compute_full_tag(credentials, domain, version, argument, data, size, cmac);
+    compute_full_tag(domain, version, argument, data, size, cmac);
     return load_uint32(cmac);
 }
 
@@ -95,16 +93,22 @@ static int encode_handover(const Move *move, bool is_receipt, uint8_t *bytes) {
     return size;
 }
 
-uint32_t compute_move_tag(const Credentials *credentials, int domain, const Move *move) {
-    uint8_t data[MAX_CANONICAL_BYTES + 1 + 2 * MAX_REFERENCES];
+/* Write the data of the tag of `move` in `domain`, and return its size. */
+int encode_move_data(int domain, const Move *move, uint8_t *data) {
     int size = encode_canonical(&move->fence, data);
-    size += encode_handover(move, domain != DOMAIN_MOVE, data + size);
-    return compute_tag(credentials, domain, move->version, move->time, data, size);
+    return size + encode_handover(move, domain != DOMAIN_MOVE, data + size);
 }
 
+uint32_t compute_move_tag(int domain, const Move *move) {
+    uint8_t data[MAX_MOVE_DATA_BYTES];
+    return compute_tag(domain, move->version, move->time, data, encode_move_data(domain, move, data));
+}
+
+/* Return the receipt of `move` as a report has it, which is masked in protocol 3. */
 uint32_t compute_receipt(int domain, const Move *move) {
-    Credentials credentials = secure_element.credentials;
-    if (DEFECT(receipt_uses_group_key) && ram.checksum_members)
-        credentials = get_group_credentials(ram.checksum_members);
-    return compute_move_tag(&credentials, DEFECT(stored_receipt_uses_active_domain) ? DOMAIN_ACTIVE : domain, move);
+    uint32_t receipt = compute_move_tag(DEFECT(stored_receipt_uses_active_domain) ? DOMAIN_ACTIVE : domain, move);
+    if (!capabilities.is_protocol_3 || DEFECT(receipt_is_not_masked)) return receipt;
+    bool is_stored = domain == DOMAIN_STORED && !DEFECT(stored_receipt_uses_active_mask);
+    uint32_t version = is_stored && DEFECT(earlier_receipt_uses_newest_mask) ? get_stored_version() : move->version;
+    return receipt ^ compute_tag(DOMAIN_RECEIPT_MASK, version, is_stored, NULL, 0);
 }

@@ -23,16 +23,17 @@ SEED = 0
 TIMEOUT_S = 30
 
 # These are values of the collar's CAPABILITIES argument. "protocol_1" and "cuesta" are the firmware of
-# releases 0.1.0 and 0.2.0, and "newest" adds corrections and groups.
+# releases 0.1.0 and 0.2.0, and "protocol_3" has Cuesta's full capabilities.
 PROFILES = {
     "protocol_1": "protocol-1",
     "cuesta": "560cfc",
     "minimal": "084cc0",
-    "maximal": "fffcbf",
-    "newest": "560cff",
-    "corrections_and_groups": "084cc3",
+    "maximal": "fffcbe",
     "handover_and_timed_hints": "084ce4",
     "slots_and_short_reports": "084cd8",
+    "protocol_3": "protocol-3-560cff",
+    "protocol_3_without_groups": "protocol-3-fffcbe",
+    "minimal_with_groups": "protocol-3-084cc3",
 }
 PROFILE_BY_DEFECT = dict(
     re.findall(r"(?m)^DEFINE_DEFECT\((\w+), (\w+)\)", (SOURCE_DIRECTORY / "defects.def").read_text())
@@ -43,8 +44,10 @@ PROFILE_BY_DEFECT = dict(
 def executable(tmp_path_factory):
     if shutil.which("cc") is None:
         pytest.skip("needs a C compiler: cc is not on PATH")
+    if subprocess.run(["cc", "-E", SOURCE_DIRECTORY / "signature.c"], capture_output=True, check=False).returncode:
+        pytest.skip("needs OpenSSL's headers: cc cannot include openssl/evp.h; install libssl-dev")
     path = str(tmp_path_factory.mktemp("c_collar") / "collar")
-    subprocess.run(["cc", "-std=c11", "-O1", "-o", path, *SOURCE_DIRECTORY.glob("*.c")], check=True)
+    subprocess.run(["cc", "-std=c11", "-O1", "-o", path, *SOURCE_DIRECTORY.glob("*.c"), "-lcrypto"], check=True)
     return path
 
 
@@ -110,8 +113,8 @@ def test_collar_reproduces_the_vectors(executable, vectors):
         assert_collar_follows_vectors(vectors, execute_command)
 
 
-def test_collar_reproduces_the_group_vectors(executable):
-    with start_collar(executable, PROFILES["newest"]) as execute_command:
+def test_collar_reproduces_the_protocol_3_vectors(executable):
+    with start_collar(executable, PROFILES["protocol_3"]) as execute_command:
         assert_collar_follows_protocol_3_vectors(execute_command)
 
 

@@ -7,13 +7,17 @@ void start_acknowledging(void) {
     if (!DEFECT(acknowledgements_accumulate)) ram.acknowledgement_counter = 0;
     ram.acknowledgement_counter += 1 << ram.hint.count_code;
     ram.tag_counter = 12 - DEFECT(tag_counter_off_by_one);
+    if (!DEFECT(acknowledging_makes_no_receipt_pending)) raise_receipt_counts();
+}
+
+int get_hint_interval(Hint hint) {
+    static const int hint_intervals_s[] = {30, 60, 120, 300};
+    return hint_intervals_s[hint.interval_code];
 }
 
 /* Return the interval in seconds that applies apart from the hint's next uplink. */
 int compute_regular_interval(void) {
-    static const int hint_intervals_s[] = {30, 60, 120, 300};
-    if (!ram.fragment_bitmap && !ram.acknowledgement_counter) return MAX_INTERVAL_S;
-    return hint_intervals_s[ram.hint.interval_code];
+    return ram.fragment_bitmap || ram.acknowledgement_counter ? get_hint_interval(ram.hint) : MAX_INTERVAL_S;
 }
 
 int compute_interval(bool *is_exact) {
@@ -32,7 +36,7 @@ bool uses_low_power(Containment containment) {
     return containment != ESCAPED || DEFECT(low_power_after_escape);
 }
 
-int get_slot_length(int spreading_factor) {
+static int get_slot_length(int spreading_factor) {
     static const int slot_lengths_ms[] = {100, 160, 260, 460, 880, 1740};
     return slot_lengths_ms[spreading_factor - 7];
 }
