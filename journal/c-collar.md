@@ -106,6 +106,56 @@ New cases detect all 25. `accepts_reserved_handover_kind` was deleted, because t
 The reference collar produced the group vectors, and the C collar reproduces them. The rules for opening and skipping group windows have
 no planted defects, because the line protocol cannot observe them.
 
+### Protocol 3 and signed groups
+
+A fourth model replaced the shared-key groups with protocol 3 from the specification alone, and planted 249 defects, before it read the reference
+collar or the cases. 53 defects went with the deleted code. At its first run the C collar reproduced the vectors, passed every case without groups, and
+failed one case with groups. Reading the reference collar afterwards showed three more differences, which no case exposed.
+
+| Difference | Found by | Wrong | Change |
+|---|---|---|---|
+| A command with tags that does not name this member: malformed, or finished? | `group_commands` | The specification, which stated the rule twice | Only step 3 of processing has it |
+| Does a fix without a report set the area? | Reading | The specification was silent | It does not; new case |
+| Does a failed group transfer expire? | Reading | The specification | Only its two reports end it |
+| A whole report of a collar without a move moved the receipt fields in the queue, although it had none | Reading | The reference collar | Fixed; new case |
+
+Six guesses were right, and the pages now state them: a release ends an escape without a valid fix; a message's padding has any value; a malformed body
+does not make its message malformed; a command of a wrong kind or length fails in step 3; a hint of 300 s counts as the idle interval; and a repeated
+receipt leaves the transmit power alone.
+
+With seed 0, 20 of the 249 survived. Seven of them let an attacker change a collar, because the cases tested tags and replays with the settings
+command and the collar key alone, and forged signatures with fence bodies and commands alone.
+
+| Missing input | Survivors |
+|---|---|
+| A wrong tag or a replay for each kind of command, and a wrong first tag byte | `skips_membership_tag`, `skips_tag_of_command_to_leave`, `skips_public_key_tag`, `accepts_replayed_membership`, `accepts_replayed_public_key`, `ignores_first_command_tag_byte` |
+| A move list with a forged signature | `skips_move_list_signature` |
+| A new collar key during an escape, or before a loss of flash | `collar_key_clears_escape_count`, `collar_key_clears_highest_version` |
+| A finish that is wrong but has a valid checksum, or whose body is at a limit | `accepts_finish_with_trailing_bytes`, `skips_finish_marker_check`, `finish_ignores_version`, `finish_ignores_encoding`, `finish_needs_membership_in_message`, `body_needs_a_further_byte` |
+| Unusual lengths and encodings | `treats_short_membership_as_none`, `rejects_overlong_small_version` |
+| An escape during a group transfer; a small acknowledgement without a move | `group_progress_hides_escape`, `sends_receipt_of_version_zero` |
+
+Eight new cases and two new inputs detect these 19. `details_stop_at_first_misfit` was deleted: the details' sizes never fall with their id, so it was no defect. With one defect
+each for the area rule and the credit rule below, that makes 526. No case reaches the last epoch or the wrap of a stimulus count, so they have no defects.
+
+A wrong guess: the first run of the suite seemed to detect every defect. The replay stops at the baseline's first failure, which then counts for each defect, so
+survivors can only be counted once the collar passes.
+
+#### Review of the design
+
+The attacker has one collar's secrets, and so its group key, and any recorded frames. The review was on paper, except for the first row.
+
+| Attack | Result |
+|---|---|
+| Set the finished id with an unverified message of a held version, and prompt after every uplink | **Worked.** The repeat counter ignored the credit, so at 11 bytes a member sent only untagged receipts, and the enforcement every 600 s: 0 positions in 100 reports. A receipt is now repeated only with credit: 50 in 100. |
+| Give a fence, a release, a setting or a membership | No way found. Each needs a signature over the membership id, the members and the decoded content, or the victim's own tag. |
+| Replay a signed move that a newer one has superseded | Works while the member holds neither that version nor a newer one, also after a loss of flash. The backend then delivers the newer one. |
+| Set the finished id to the true message's id | The member ignores that message for 1,800 s and reports no failure. It equals jamming the group windows, and unicast is unaffected. |
+| Poison the body that a unicast finish completes | One checksum failure; the backend then sends the whole body. |
+| Hide an escape | No group frame outranks a changed escape count. No change of the escape count alone keeps the status digest (all 255 differences were computed). |
+| Drain the battery | Reports at most double. Reception has no budget: an ignored frame leaves the later windows open, so a transmitter, even without a key, can fill up to 4 windows per uplink. |
+| Learn another group's key from a signed command | Works by design, so the backend must not move members that way after a theft. It sends no signed commands today. |
+
 ## Running the defects in the test suite
 
 All times are from a busy machine, so only CPU time is given.

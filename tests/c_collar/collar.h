@@ -394,6 +394,7 @@ void write_position(BitWriter *writer, bool allows_offset, const Telemetry *tele
 BitWriter send_report(int size_limit, const Telemetry *telemetry);
 
 /* report_fields.c */
+void record_position(const Point *position);
 bool is_tagged(Field field);
 uint64_t get_field_value(Field field);
 BitWriter encode_field_report(Field field, const Telemetry *telemetry);

@@ -92,11 +92,13 @@ bool receive_command(const uint8_t *data, int size) {
     uint32_t counter = load_uint32(data + 1);
     int content_size = size - COMMAND_HEADER_BYTES;
     if ((data[0] == COMMAND_MEMBERSHIP || data[0] == COMMAND_COLLAR_KEY) && content_size >= KEY_BYTES) {
-        compute_full_tag(DOMAIN_SECRET_MASK, 0, DEFECT(mask_ignores_counter) ? 0 : counter, data + size, TAG_BYTES, mask);
+        uint32_t argument = DEFECT(mask_ignores_counter) ? 0 : counter;
+        compute_full_tag(DOMAIN_SECRET_MASK, 0, argument, data + size, TAG_BYTES, mask);
         for (int i = 0; i < KEY_BYTES; i++) bytes[size - KEY_BYTES + i] ^= mask[i];
     }
     memcpy(tag_data + 1, bytes + COMMAND_HEADER_BYTES, content_size);
-    uint32_t difference = compute_tag(DOMAIN_COMMAND, 0, counter, tag_data, 1 + content_size) ^ load_uint32(data + size);
+    uint32_t difference =
+        compute_tag(DOMAIN_COMMAND, 0, counter, tag_data, 1 + content_size) ^ load_uint32(data + size);
     if (DEFECT(ignores_first_command_tag_byte)) difference <<= 8;
     if (DEFECT(ignores_last_command_tag_byte)) difference >>= 8;
 

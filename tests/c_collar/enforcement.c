@@ -215,8 +215,7 @@ static Containment find_containment(const Point *position) {
 Containment process_fix(const Point *position) {
     Containment containment = find_containment(position);
     if (position || !DEFECT(invalid_fix_keeps_last_containment)) ram.last_containment = containment;
-    if (position) ram.last_valid_position = *position;
-    if (position || DEFECT(invalid_fix_clears_area)) ram.has_valid_fix = position;
+    if (DEFECT(unreported_fix_sets_area)) record_position(position);
     update_escape_count(containment, position);
     return containment;
 }

@@ -72,7 +72,8 @@ static bool keep_frame(const Frame *frame) {
     if (!transfer->held_count || (transfer->message_id != frame->message_id && !DEFECT(mixes_message_ids)) ||
         (transfer->fragment_count != frame->fragment_count && !DEFECT(mixes_group_fragment_counts)) ||
         (transfer->fragment_size != frame->size && !DEFECT(mixes_group_fragment_sizes)))
-        *transfer = (GroupTransfer){frame->message_id, frame->fragment_count, frame->size, .last_fragment_at = ram.timer};
+        *transfer =
+            (GroupTransfer){frame->message_id, frame->fragment_count, frame->size, .last_fragment_at = ram.timer};
     if (find_fragment(frame->index)) {
         if (DEFECT(duplicate_frame_extends_transfer)) transfer->last_fragment_at = ram.timer;
         if (DEFECT(takes_hint_of_duplicate_frame)) ram.group.hint = frame->hint;
@@ -114,7 +115,8 @@ bool find_group_body(Message *message) {
     const GroupTransfer *transfer = &ram.group.transfer;
     int size = 0;
     for (int i = 0; i < transfer->held_count; i++) {
-        const uint8_t *fragment = DEFECT(body_uses_fragments_in_arrival_order) ? transfer->fragments[i] : find_fragment(i);
+        const uint8_t *fragment =
+            DEFECT(body_uses_fragments_in_arrival_order) ? transfer->fragments[i] : find_fragment(i);
         if (!fragment || (DEFECT(body_uses_only_first_fragment) && i)) break;
         memcpy(bytes + size, fragment, transfer->fragment_size);
         size += transfer->fragment_size;
@@ -131,8 +133,9 @@ void finish_group_transfer(void) {
 }
 
 void expire_group_state(void) {
-    int transfer_timeout_s = GROUP_TIMEOUT_S + DEFECT(group_transfer_expires_late) - DEFECT(group_transfer_expires_early);
-    if (ram.timer - ram.group.transfer.last_fragment_at >= transfer_timeout_s) ram.group.transfer = (GroupTransfer){0};
+    int transfer_timeout_s =
+        GROUP_TIMEOUT_S + DEFECT(group_transfer_expires_late) - DEFECT(group_transfer_expires_early);
+    if (ram.timer - ram.group.transfer.last_fragment_at >= transfer_timeout_s) ram.group.transfer.held_count = 0;
     int id_timeout_s = GROUP_TIMEOUT_S + DEFECT(finished_id_expires_late) - DEFECT(finished_id_expires_early);
     if (ram.timer - ram.group.finished_at >= id_timeout_s) ram.group.has_finished_id = false;
 }

@@ -70,6 +70,7 @@ static MessageResult process_command(const Message *message, const uint8_t *sign
     if (!parse_command(message->body, message->body_size, &command)) return MESSAGE_FAILED;
     if (command.kind == COMMAND_PUBLIC_KEY && !DEFECT(accepts_public_key_in_message)) return MESSAGE_FAILED;
     if (command.kind == COMMAND_COLLAR_KEY && !DEFECT(accepts_collar_key_in_message)) return MESSAGE_FAILED;
+    if (message->has_tags && !DEFECT(accepts_command_with_tags)) return MESSAGE_FAILED;
     bool skips_signature =
         command.kind == COMMAND_SETTINGS ? DEFECT(skips_settings_signature) : DEFECT(skips_membership_signature);
     if (!message->has_tags && !skips_signature && !verify_content(message, signature, 1 + message->body_size))
@@ -123,11 +124,11 @@ MessageResult process_message(const uint8_t *bytes, int size) {
     BitReader reader = {.bytes = bytes, .bit_count = 8 * size};
     Message message;
     if (!read_message(&reader, &message)) return MESSAGE_FAILED;
-    int authenticator_size = message.has_tags ? 4 * count_members_below(&message.members, MAX_MEMBERS) : SIGNATURE_BYTES;
+    int authenticator_size =
+        message.has_tags ? 4 * count_members_below(&message.members, MAX_MEMBERS) : SIGNATURE_BYTES;
     int end = reader.offset / 8 + authenticator_size;
     if (end > size && !DEFECT(accepts_truncated_message)) return MESSAGE_FAILED;
     if (DEFECT(rejects_message_padding) && end < size) return MESSAGE_FAILED;
-    if (!message.transfer.version && message.has_tags && !DEFECT(accepts_command_with_tags)) return MESSAGE_FAILED;
 
     bool skips_members = message.transfer.version ? DEFECT(skips_members_of_body) : DEFECT(skips_members_of_command);
     if (!has_member(&message.members, flash.membership.member_index) && !skips_members)

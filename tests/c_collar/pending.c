@@ -4,8 +4,9 @@
 enum { CHANGE_COUNT = 3, RECEIPT_COUNT = 6, REFRESH_INTERVAL_S = 3600, PULSE_COUNT_MASK = (1 << 14) - 1 };
 
 static const Field BOOT_QUEUE[QUEUE_LENGTH] = {
-    FIELD_EPOCH,    FIELD_CAPABILITIES, FIELD_ENFORCEMENT,     FIELD_AREA,          FIELD_CONDITION,      FIELD_STORED_VERSION,
-    FIELD_FIRMWARE, FIELD_STIMULI,      FIELD_COMMAND_COUNTER, FIELD_CONFIGURATION, FIELD_ACTIVE_RECEIPT, FIELD_STORED_RECEIPT,
+    FIELD_EPOCH,           FIELD_CAPABILITIES,   FIELD_ENFORCEMENT,    FIELD_AREA,
+    FIELD_CONDITION,       FIELD_STORED_VERSION, FIELD_FIRMWARE,       FIELD_STIMULI,
+    FIELD_COMMAND_COUNTER, FIELD_CONFIGURATION,  FIELD_ACTIVE_RECEIPT, FIELD_STORED_RECEIPT,
 };
 
 static void raise_count(Field field, int minimum) {
@@ -57,7 +58,8 @@ static void refresh_fields(void) {
     static const Field rotation[] = {FIELD_CONDITION, FIELD_STORED_VERSION, FIELD_AREA,            FIELD_CAPABILITIES,
                                      FIELD_FIRMWARE,  FIELD_STIMULI,        FIELD_COMMAND_COUNTER, FIELD_CONFIGURATION};
     PendingFields *pending = &ram.pending;
-    pending->last_refresh_at = DEFECT(refresh_keeps_fixed_schedule) ? pending->last_refresh_at + REFRESH_INTERVAL_S : ram.timer;
+    pending->last_refresh_at =
+        DEFECT(refresh_keeps_fixed_schedule) ? pending->last_refresh_at + REFRESH_INTERVAL_S : ram.timer;
     raise_count(FIELD_EPOCH, 1);
     raise_count(FIELD_ENFORCEMENT, !DEFECT(refresh_omits_enforcement));
     raise_count(FIELD_ACTIVE_RECEIPT, 1);

@@ -4,7 +4,8 @@
 enum { MIN_WHOLE_REPORT_LIMIT = 40, UNTAGGED_TIMEOUT_S = 600, WHOLE_REPORT = FIELD_COUNT };
 
 static bool is_acknowledging(void) {
-    return ram.acknowledgement_counter || (ram.group.repeat_counter && !DEFECT(repeat_counter_sends_no_receipt));
+    bool is_repeating = ram.group.repeat_counter && (ram.group.credit || DEFECT(repeats_receipt_without_credit));
+    return ram.acknowledgement_counter || (is_repeating && !DEFECT(repeat_counter_sends_no_receipt));
 }
 
 static bool is_progress_idle(void) {
@@ -81,9 +82,8 @@ static WholeReport choose_whole_content(int size_limit, const Telemetry *telemet
     };
     for (Field field = FIELD_EPOCH; field <= FIELD_CONFIGURATION; field++) {
         content.details |= is_pending(field) << field;
-        if (fits_size_limit(&content, size_limit, telemetry) || DEFECT(details_exceed_size_limit)) continue;
-        content.details &= ~(1u << field);
-        if (DEFECT(details_stop_at_first_misfit)) break;
+        if (!fits_size_limit(&content, size_limit, telemetry) && !DEFECT(details_exceed_size_limit))
+            content.details &= ~(1u << field);
     }
     if (content.has_receipts && flash.stored_count)
         content.earlier_receipt_count = MIN(flash.stored_count - 1, is_acknowledging() ? 7 : 1);
@@ -112,18 +112,21 @@ static BitWriter send_whole_report(int size_limit, const Telemetry *telemetry) {
 
 BitWriter send_protocol_3_report(int size_limit, const Telemetry *telemetry) {
     ReportHistory *history = &ram.history;
+    record_position(telemetry->position);
     update_pending_counts();
     bool may_use_queue = !history->was_from_queue;
     history->was_from_queue = false;
     int minimum = MIN_WHOLE_REPORT_LIMIT + DEFECT(whole_report_needs_41_bytes) - DEFECT(whole_report_needs_39_bytes);
-    int choice = size_limit >= minimum ? choose_large_report(telemetry) : (int)choose_small_report(telemetry, may_use_queue);
+    int choice =
+        size_limit >= minimum ? choose_large_report(telemetry) : (int)choose_small_report(telemetry, may_use_queue);
     BitWriter report =
         choice == WHOLE_REPORT ? send_whole_report(size_limit, telemetry) : encode_field_report(choice, telemetry);
     if (choice != WHOLE_REPORT) mark_field_sent(choice);
 
     if (choice == FIELD_ENFORCEMENT || (choice == WHOLE_REPORT && !DEFECT(whole_report_records_no_escape_count)))
         history->escape_count = secure_element.escape_count;
-    if (!history->was_untagged || DEFECT(untagged_timeout_runs_from_last_report)) history->first_untagged_at = ram.timer;
+    if (!history->was_untagged || DEFECT(untagged_timeout_runs_from_last_report))
+        history->first_untagged_at = ram.timer;
     history->was_untagged = !is_tagged(choice);
     if (is_tagged(choice) || !DEFECT(untagged_report_keeps_sequence)) advance_sequence();
     count_group_report();

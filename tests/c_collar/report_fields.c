@@ -1,6 +1,12 @@
 /* The fields and formats of protocol 3 reports. */
 #include "collar.h"
 
+/* Keep the `position` of a report for the position and area fields, unless it is NULL. */
+void record_position(const Point *position) {
+    if (position) ram.last_valid_position = *position;
+    if (position || DEFECT(invalid_fix_clears_area)) ram.has_valid_fix = position;
+}
+
 static uint32_t get_condition(void) {
     return ram.has_valid_time << 12 | MIN(flash.open_count, 2) << 10 | flash.membership.label << 3 |
            ram.group.is_heard << 2 | is_pulse_limit_reached() << 1 | is_motionless();

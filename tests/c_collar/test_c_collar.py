@@ -44,10 +44,14 @@ PROFILE_BY_DEFECT = dict(
 def executable(tmp_path_factory):
     if shutil.which("cc") is None:
         pytest.skip("needs a C compiler: cc is not on PATH")
-    if subprocess.run(["cc", "-E", SOURCE_DIRECTORY / "signature.c"], capture_output=True, check=False).returncode:
+    if subprocess.run(
+        ["cc", "-E", SOURCE_DIRECTORY / "signature.c"], capture_output=True, check=False
+    ).returncode:
         pytest.skip("needs OpenSSL's headers: cc cannot include openssl/evp.h; install libssl-dev")
     path = str(tmp_path_factory.mktemp("c_collar") / "collar")
-    subprocess.run(["cc", "-std=c11", "-O1", "-o", path, *SOURCE_DIRECTORY.glob("*.c"), "-lcrypto"], check=True)
+    subprocess.run(
+        ["cc", "-std=c11", "-O1", "-o", path, *SOURCE_DIRECTORY.glob("*.c"), "-lcrypto"], check=True
+    )
     return path
 
 

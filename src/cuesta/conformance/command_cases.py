@@ -1,14 +1,18 @@
 """Test cases for the commands of protocol 3. A case's docstring is the rule that a failure reports."""
 
+from cuesta.conformance.group_script import draw_membership
 from cuesta.conformance.script import CENTER, Script
+from cuesta.protocol.fence import add_points
 from cuesta.protocol.fragment import SHORT_HEADER_BYTES, Fragment, PollHint, Transfer, encode_fragment
-from cuesta.protocol.tags import KEY_BYTES, compute_command_tag
+from cuesta.protocol.tags import KEY_BYTES, TAG_BYTES, compute_command_tag
 from cuesta.protocol.v3.commands import (
     COMMAND_TRANSFER,
     MAX_COMMAND_COUNTER,
     MOTIONLESS_LIMIT_UNIT_S,
     STATE_REQUEST_DATA,
+    Command,
     SetCollarKey,
+    SetMembership,
     SetPublicKey,
     Settings,
     build_command_payload,
@@ -68,6 +72,8 @@ def check_invalid_commands(script: Script) -> None:
         (0x2F, b"\1\0"),
         (0x2F, b"\1\1\1"),
         (0x2D, bytes(31)),
+        (0x2C, b"\1"),
+        (0x2E, b"\1"),
         (0x2B, b"\1\1"),
     ):
         tag = compute_command_tag(script.key, script.dev_eui, 1, bytes([kind]) + content)
@@ -75,6 +81,24 @@ def check_invalid_commands(script: Script) -> None:
     for payload in payloads:
         script.check_reports(SETTLING_REPORT_COUNT)
         script.send_payloads([payload])
+
+
+def check_authentication_of_each_kind(script: Script) -> None:
+    """A command of any kind needs every byte of its tag, and any but a collar key needs a new counter."""
+    replayed_payloads = []
+    commands: list[Command] = [
+        SetMembership(draw_membership(script)),
+        SetMembership(None),
+        SetMembership(draw_membership(script)),
+        *(SetPublicKey(script.random.randbytes(PUBLIC_KEY_BYTES)) for _ in range(2)),
+        _draw_settings(script),
+    ]
+    for command in commands:
+        replayed_payloads.append(valid := script.build_command(command))
+        for byte_index in range(TAG_BYTES):
+            script.send_payloads([(int.from_bytes(valid) ^ 1 << 8 * byte_index).to_bytes(len(valid))])
+        script.send_payloads([valid])
+    script.send_payloads(replayed_payloads)
 
 
 def check_command_header(script: Script) -> None:
@@ -121,6 +145,17 @@ def check_collar_key_change(script: Script) -> None:
         script.send_fence(script.draw_fence())
 
 
+def check_state_after_collar_key_change(script: Script) -> None:
+    """A new key changes neither the escape count nor the highest version ever activated."""
+    older = script.plan_fence()
+    script.send_fence(script.draw_fence())
+    script.check_fixes([CENTER, add_points(CENTER, (5000, 0))])
+    script.send_command(SetCollarKey(new_key := script.random.randbytes(KEY_BYTES)))
+    script.key = new_key
+    script.restart("erase")
+    script.send_plan(older)
+
+
 def _draw_settings(script: Script) -> Settings:
     return Settings(script.random.randint(1, 255), script.random.randint(1, 255) * MOTIONLESS_LIMIT_UNIT_S)
 
@@ -129,8 +164,10 @@ CASES = [
     check_commands,
     check_command_replay,
     check_invalid_commands,
+    check_authentication_of_each_kind,
     check_command_header,
     check_command_during_transfer,
     check_state_request,
     check_collar_key_change,
+    check_state_after_collar_key_change,
 ]

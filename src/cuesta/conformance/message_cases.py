@@ -5,7 +5,7 @@ from msgspec import structs
 from cuesta.conformance.command_cases import SETTLING_REPORT_COUNT
 from cuesta.conformance.group_script import Member, check_group_state, divide, draw_membership
 from cuesta.conformance.script import CENTER, Script, cut_fence
-from cuesta.protocol.fence import NO_FENCE
+from cuesta.protocol.fence import NO_FENCE, add_points
 from cuesta.protocol.fragment import (
     HINT_ACKNOWLEDGEMENT_COUNTS,
     HINT_INTERVALS_S,
@@ -14,6 +14,7 @@ from cuesta.protocol.fragment import (
     plan_due_notice,
     plan_move_list,
     plan_transfer,
+    split_body,
 )
 from cuesta.protocol.move_list import MoveList
 from cuesta.protocol.tags import KEY_BYTES
@@ -36,7 +37,7 @@ from cuesta.protocol.v3.group_messages import (
 )
 from cuesta.protocol.v3.group_receiver import GROUP_TIMEOUT_S, MAX_CREDIT
 from cuesta.protocol.v3.membership import MAX_MEMBER_COUNT, Membership
-from cuesta.protocol.v3.signatures import SigningKey
+from cuesta.protocol.v3.signatures import SIGNATURE_BYTES, SigningKey
 
 
 def check_signed_messages(script: Script) -> None:
@@ -119,6 +120,21 @@ def check_forged_messages(script: Script) -> None:
         script.check_reports(2)
         check_group_state(script)
     member.send_message(encode_message(message) + b"padding")
+
+
+def check_forged_bodies(script: Script) -> None:
+    """A body of any kind needs a valid signature, in a message whose version may have any form."""
+    member, fence = Member(script), script.draw_fence(4)
+    for plan in (
+        plan_transfer(script.create_move(fence)),
+        plan_move_list(MoveList((script.create_move(fence, 600),))),
+        plan_move_list(MoveList((script.create_move(fence, 500),), is_first_due=True)),
+        plan_transfer(script.create_move(NO_FENCE)),
+    ):
+        member.send_message(build_signed_message(SigningKey(bytes(32)), member.group, member.bit, plan))
+        # These 3 bytes have the version in its 22-bit form, in place of the shortest.
+        head = (1 << 21 | plan.transfer.version).to_bytes(3)
+        member.send_message(head + member.sign_plan(plan)[2:])
 
 
 def check_public_keys(script: Script) -> None:
@@ -245,6 +261,42 @@ def check_completion(script: Script) -> None:
         member.send_frames([divided.build_payload(3)])
 
 
+def check_completion_limits(script: Script) -> None:
+    """Only the byte 0x30 with the held body's version and encoding finishes it, whoever the message names."""
+    member = Member(script)
+    move = script.create_move(NO_FENCE)
+    plan = plan_transfer(move)
+    message = member.sign_plan(plan, member_bitmap=1)
+    # The fragment ends exactly with the body.
+    member.send_frames([encode_group_frame(GroupFrame(1, 8, 0, NO_HINT, 0, message[:-SIGNATURE_BYTES]))])
+    for changed in (
+        split_body(move.version, bytes([0x31]), plan.compute_checksum),
+        plan_completion(plan_transfer(move, is_raw=True)),
+        plan_completion(plan_transfer(script.create_move(NO_FENCE))),
+    ):
+        script.send_plan(changed)
+    (completion,) = script.list_payloads(plan_completion(plan))
+    script.send_payloads([completion + b"\0", completion])
+
+
+def check_escape_during_group_transfer(script: Script) -> None:
+    """The group progress gives way to an escape."""
+    member = Member(script)
+    script.send_fence(script.draw_fence())
+    member.send_frames([divide(member.sign_plan(script.plan_fence())).build_payload(0)])
+    for position in (CENTER, add_points(CENTER, (5000, 0))):
+        for _ in range(SETTLING_REPORT_COUNT):
+            script.check_state(position)
+
+
+def check_prompts_without_credit(script: Script) -> None:
+    """A member repeats its receipt only while it has credit."""
+    member = Member(script)
+    message_id = member.send_message(member.sign_plan(script.plan_fence())).message_id
+    for max_bytes in (11, 51):
+        member.send_frames([build_prompt_payload(message_id, member.bit)] * (MAX_CREDIT + 8), max_bytes)
+
+
 def check_credit(script: Script) -> None:
     """Unverified frames shorten the interval only while the member has credit."""
     member = Member(script)
@@ -327,6 +379,7 @@ CASES = [
     check_tagged_messages,
     check_message_bodies,
     check_forged_messages,
+    check_forged_bodies,
     check_public_keys,
     check_message_versions,
     check_separate_transfers,
@@ -335,6 +388,9 @@ CASES = [
     check_prompts,
     check_group_timeouts,
     check_completion,
+    check_completion_limits,
+    check_escape_during_group_transfer,
+    check_prompts_without_credit,
     check_credit,
     check_group_commands,
     check_random_group_traffic,

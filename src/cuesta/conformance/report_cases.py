@@ -3,7 +3,7 @@
 from cuesta.conformance.command_cases import SETTLING_REPORT_COUNT
 from cuesta.conformance.script import CENTER, Script, create_rectangle
 from cuesta.protocol.fence import NO_FENCE, Fence, add_points
-from cuesta.protocol.fragment import PollHint, plan_due_notice
+from cuesta.protocol.fragment import PollHint, plan_due_notice, plan_transfer
 from cuesta.protocol.v3.collar import PULSE_PERIOD_S
 from cuesta.protocol.v3.commands import MOTIONLESS_LIMIT_UNIT_S, Settings
 from cuesta.protocol.v3.report import ESCAPE_COUNT_MODULUS, SEQUENCE_COUNT
@@ -148,6 +148,26 @@ def check_untagged_reports(script: Script) -> None:
     script.check_reports(8, CENTER, 11)
 
 
+def check_acknowledgement_without_receipts(script: Script) -> None:
+    """A collar that holds no move sends no receipt, and its receipt fields keep their order in the queue."""
+    for max_bytes in (11, 51):
+        script.restart("erase")
+        request = plan_due_notice(0)
+        script.send_payloads(script.list_payloads(request, PollHint(acknowledgement_count=1)), max_bytes)
+        for delay_s in (None, 100_000):
+            (payload,) = script.list_payloads(plan_transfer(script.create_move(_PADDOCK, delay_s)))
+            script.run_command(f"downlink {payload.hex()}")
+        script.check_reports(24, CENTER, 11)
+
+
+def check_area_of_unreported_fix(script: Script) -> None:
+    """Only the valid fix of a report sets the area."""
+    for position in (CENTER, add_points(CENTER, (20_000, -20_000))):
+        script.check_fixes([position])
+        script.check_reports(12, None, 11)
+        script.check_reports(1, position)
+
+
 CASES = [
     check_epochs,
     check_end_of_sequence,
@@ -160,4 +180,6 @@ CASES = [
     check_wide_briefs,
     check_details_that_fit,
     check_untagged_reports,
+    check_acknowledgement_without_receipts,
+    check_area_of_unreported_fix,
 ]

@@ -143,6 +143,19 @@ def test_forged_frames_at_most_double_the_reports_and_hide_nothing(max_payload_b
     assert any(report.position or report.offset for report in reports[100:])
 
 
+def test_forged_prompts_hide_no_position_in_small_reports():
+    collar = create_member()
+    send_transfer(collar, plan_transfer(Assignment(1, SQUARE)))
+    forged = build_signed_message(SigningKey(bytes(32)), GROUP, 1, plan_transfer(Assignment(1, NO_FENCE)))
+    send_message(collar, forged)  # Its version is held, so it sets the finished id without verification.
+    prompt = build_prompt_payload(divide_message(forged).message_id, 1, PollHint(acknowledgement_count=8))
+    reports = []
+    for _ in range(200):
+        assert collar.receive_group_frame(prompt, 0)
+        reports.append(read_report(collar, max_payload_bytes=11))
+    assert sum(bool(report.position or report.offset) for report in reports[100:]) == 50
+
+
 def test_member_with_the_body_finishes_with_its_own_tag():
     collar, divided = create_member(), divide_message(MESSAGE)
     settle_collar(collar)

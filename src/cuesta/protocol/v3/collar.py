@@ -210,7 +210,7 @@ class Protocol3Collar(Collar):
             command_counter=secure_state.command_counter,
             configuration=Configuration(get_public_key_id(secure_state.public_key), secure_state.settings),
         )
-        is_acknowledging = bool(self._remaining_acknowledgements or receiver.remaining_repetitions)
+        is_acknowledging = self._remaining_acknowledgements > 0 or receiver.is_repeating_receipt
         payload = self._protocol_3_reporter.build_payload(
             state, self._now, max_payload_bytes, is_acknowledging, receiver.is_hurrying
         )

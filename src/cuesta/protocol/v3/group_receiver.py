@@ -18,7 +18,7 @@ class GroupReceiver:
     def __init__(self) -> None:
         self.has_heard_group = False
         self.hint = NO_HINT
-        self.remaining_repetitions = 0  # So many reports still repeat the receipts.
+        self._remaining_repetitions = 0  # So many reports still repeat the receipts.
         self._credit = MAX_CREDIT
         self._frames: dict[int, GroupFrame] = {}  # The group transfer, by fragment index.
         self._transfer_deadline = 0.0
@@ -29,8 +29,13 @@ class GroupReceiver:
 
     @property
     def is_hurrying(self) -> bool:
-        has_reason = self._frames or self._remaining_failure_reports or self.remaining_repetitions
+        has_reason = self._frames or self._remaining_failure_reports or self._remaining_repetitions
         return bool(has_reason and self._credit)
+
+    @property
+    def is_repeating_receipt(self) -> bool:
+        """Without the credit, forged prompts could replace every small report with an untagged receipt."""
+        return bool(self._remaining_repetitions and self._credit)
 
     @property
     def progress(self) -> GroupProgress | None:
@@ -97,12 +102,12 @@ class GroupReceiver:
         self._remaining_failure_reports = FAILURE_REPORT_COUNT
 
     def repeat_receipt(self) -> None:
-        self.remaining_repetitions = self.hint.acknowledgement_count
+        self._remaining_repetitions = self.hint.acknowledgement_count
 
     def count_report(self) -> None:
         self._credit = self._credit - 1 if self.is_hurrying else min(self._credit + 1, MAX_CREDIT)
         self._remaining_failure_reports = max(0, self._remaining_failure_reports - 1)
-        self.remaining_repetitions = max(0, self.remaining_repetitions - 1)
+        self._remaining_repetitions = max(0, self._remaining_repetitions - 1)
 
 
 def _identify_transfer(frame: GroupFrame) -> tuple[int, int, int]:

@@ -180,9 +180,9 @@ class Protocol3Reporter:
     ) -> bytes:
         assert state.progress
         pending_counts = self._pending_counts
-        has_receipts = state.progress.state is not TransferState.RECEIVING and (
-            is_acknowledging or not pending_counts.keys().isdisjoint(_RECEIPT_FIELDS)
-        )
+        needs_receipts = is_acknowledging or not pending_counts.keys().isdisjoint(_RECEIPT_FIELDS)
+        has_move = bool(state.active_receipt or state.stored_receipt)
+        has_receipts = needs_receipts and has_move and state.progress.state is not TransferState.RECEIVING
         is_relative = state.offset is not None and Format.EPOCH not in pending_counts
         omitted_attributes = [*DETAILS.values(), "position" if is_relative else "offset"]
         if not has_receipts:
