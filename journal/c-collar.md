@@ -138,8 +138,8 @@ command and the collar key alone, and forged signatures with fence bodies and co
 Eight new cases and two new inputs detect these 19. `details_stop_at_first_misfit` was deleted: the details' sizes never fall with their id, so it was no defect. With one defect
 each for the area rule and the credit rule below, that makes 526. No case reaches the last epoch or the wrap of a stimulus count, so they have no defects.
 
-A wrong guess: the first run of the suite seemed to detect every defect. The replay stops at the baseline's first failure, which then counts for each defect, so
-survivors can only be counted once the collar passes.
+A wrong guess: the first run of the suite seemed to detect every defect. The replay stops at the baseline's first failure, which then counted for each defect. Now a
+defect's test fails if the collar without it fails a case.
 
 #### Review of the design
 
@@ -165,5 +165,8 @@ All times are from a busy machine, so only CPU time is given.
 | `run_cases` for each defect, up to its first failed case | 188 s |
 | Record the cases once per capability set; replay them whole, without and with each defect | 83 s, with the same 28 survivors |
 | Replay up to the first wrong reply, with a table-driven CRC and six capability sets instead of nine. Chosen. | 35 s |
+
+With protocol 3, the whole module takes 88 s for 526 defects and nine capability sets, conformance runs included. It writes each set's commands
+to a file once, and replays the short cases first.
 
 The five motivating defects also go through `run_cases`, which covers the runner's own comparison.

@@ -72,10 +72,18 @@ def find_mismatch(executable, get_results):
     It replays the recorded commands as one batch, because run_cases takes seconds per defect.
     """
 
-    def replay_cases(profile, *arguments):
-        exchanges = [exchange for result in get_results(profile) for exchange in result.exchanges]
-        input_path = Path(executable).with_suffix(".input")
+    @functools.cache
+    def record_cases(profile):
+        """Return the exchanges and the file of their commands. Short cases are first, to fail sooner."""
+        results = sorted(get_results(profile), key=lambda result: len(result.exchanges))
+        assert [result.name for result in results if result.actual_reply is not None] == []
+        exchanges = [exchange for result in results for exchange in result.exchanges]
+        input_path = Path(executable).with_name(f"{profile}.input")
         input_path.write_text("".join(f"{line}\n" for line, _ in exchanges))
+        return exchanges, input_path
+
+    def replay_cases(profile, *arguments):
+        exchanges, input_path = record_cases(profile)
         command = [executable, PROFILES[profile], *arguments]
         with (
             input_path.open() as input_file,
@@ -91,10 +99,7 @@ def find_mismatch(executable, get_results):
 
 @pytest.mark.parametrize("profile", PROFILES)
 def test_collar_passes_every_case(get_results, find_mismatch, profile):
-    results = get_results(profile)
-
-    assert results
-    assert [result.name for result in results if result.actual_reply is not None] == []
+    assert get_results(profile)
     assert find_mismatch(profile) is None
 
 
