@@ -125,8 +125,14 @@ async def test_an_unavailable_store_gives_503_with_retry_after():
 
 
 @pytest.mark.parametrize(
-    ("method", "path"), [("POST", "/release?dryrun"), ("DELETE", "/paddocks/a?expected_changes")]
+    ("method", "path"),
+    [
+        ("POST", "/release?dryrun"),
+        ("DELETE", "/paddocks/a?expected_changes"),
+        ("GET", "/events?since"),
+        ("GET", "/collars/ES-101?at"),
+    ],
 )
-async def test_a_write_with_an_unknown_query_parameter_is_refused(ranch, method, path):
+async def test_a_request_with_an_unknown_query_parameter_is_refused(ranch, method, path):
     reply = await ranch.send_request(method, f"{path}=true")
     assert_problem(reply, 422, "invalid_request", path.partition("?")[2])

@@ -53,6 +53,18 @@ async def test_an_ear_tag_or_a_dev_eui_is_found_as_people_type_it(observer, ranc
     assert (await observer.search_collars("nz-", 2)).has_more
 
 
+async def test_search_ignores_punctuation_and_finds_former_ear_tags(observer, ranch):
+    async def search(text):
+        return [(match.animal_id, match.is_former) for match in (await observer.search_collars(text)).items]
+
+    for ear_tag in ("QX-9101", "QX-9102", "qx-9102", "QX/91.03"):
+        await ranch.client.update_collar(ranch.dev_euis[0], CollarUpdate(animal_id=ear_tag))
+    assert await search("QX9103") == await search("qx-91-03") == [("QX/91.03", False)]
+    assert await search("QX9101") == [("QX-9101", True)]
+    assert await search("qx910") == [("QX/91.03", False), ("QX-9101", True), ("qx-9102", True)]
+    assert [collar.animal_id async for collar in ranch.client.list_collars(search="qx9103")] == ["QX/91.03"]
+
+
 async def test_events_are_filtered_by_type_ranch_and_time(observer, stream_end, ranch, other_ranch):
     async def list_types(**fields):
         return [event.type async for event in observer.list_events(EventSelection(**fields), stream_end)]

@@ -76,6 +76,9 @@ def test_numeric_dev_eui_cell_is_refused():
         f"\ufeffEar tag;Herd;DevEUI;Notes\r\n0042;heifers;{DEV_EUI.lower()};lame, left\r\n;;;\r\n",
         "Collar list\n\nDev EUI\tMob\tTag\n70-B3-D5-7E-D0-00-00-01\t heifers \t0042",
         f'sep=,\ndev_eui, herd, tag,\n"=""{DEV_EUI}""", "heifers", 0042,,\ndev_eui, herd, tag,\n',
+        f"DevEUI,Group,Tag\n{DEV_EUI},heifers,0042",
+        f"DevEUI,Management Group,Tag\n{DEV_EUI},heifers,0042",
+        f"DevEUI,Group,Herd,Tag\n{DEV_EUI},calves,heifers,0042",
         f"dev_eui,herd,tag\r0x{DEV_EUI},heifers,0042\r",
     ],
 )

@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from cuesta.domain.status import get_status, list_flags
+from cuesta.domain.status import get_collar_readiness, get_status, list_flags
 from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.report import Containment, HandoverState
 from cuesta.schema.collars import Collar, ProbableCause
@@ -24,6 +24,8 @@ def convert_collar(collar: collar_states.Collar) -> Collar:
     containment = _CONTAINMENT_NAMES.get(collar.containment) if is_current or is_escaped else None
     facts = collar.facts
     flags = list_flags(collar.facts)
+    blocks_herd = get_collar_readiness(facts, collar.due_version) == "needs_attention"
+    has_fault = blocks_herd or any(flag != "never_heard" for flag in flags)
     status = get_status(facts, collar.plan.versions)
     return Collar.model_validate(
         {
@@ -32,7 +34,7 @@ def convert_collar(collar: collar_states.Collar) -> Collar:
             "animal_key": collar.animal_key,
             "status": status,
             "has_due_fence": collar.has_due_fence,
-            "needs_attention": containment == "escaped" or any(flag != "never_heard" for flag in flags),
+            "needs_attention": containment == "escaped" or has_fault,
             "is_unfenced": collar.is_unenforced and collar.plan.is_fence_due,
             "is_penned": collar.plan.is_penned,
             "desired_version": facts.desired_version,

@@ -44,7 +44,7 @@ class _StrictJsonRequest(Request):
 
 
 def _refuse_unknown_parameters(unknown_names: set[str]) -> None:
-    """Ignoring a misspelled `dry_run`, or an `activate_at` that belongs in the body, would move a herd."""
+    """Ignoring a misspelled `dry_run` would move a herd, and ignoring a filter would give a wrong answer."""
     if unknown_names:
         detail = f"this operation has no query parameter {quote_value(min(unknown_names))}"
         raise ProblemError(422, "invalid_request", detail)
@@ -84,8 +84,7 @@ class GuardedRoute(APIRoute):
             self._check_body_size(int(request.headers.get("Content-Length", 0)))
             if self.body_field and "json" not in request.headers.get("Content-Type", "json").lower():
                 raise ProblemError(415, "unsupported_media_type", "Content-Type must be application/json")
-            if request.method != "GET":
-                _refuse_unknown_parameters(request.query_params.keys() - parameter_names)
+            _refuse_unknown_parameters(request.query_params.keys() - parameter_names)
             async with self._acquire_slot(request):
                 request = _StrictJsonRequest(request.scope, self._limit_body(request.receive))
                 if request.method != "GET" and not has_body:

@@ -18,6 +18,9 @@ class CollarMatch(ResponseModel):
     ranch_id: str
     ranch_name: str
     is_retired: bool
+    is_former: bool = Field(
+        default=False, description="Whether the collar no longer has this ear tag, or has left this ranch."
+    )
 
 
 class CollarMatches(ResponseModel):

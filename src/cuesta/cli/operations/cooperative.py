@@ -88,7 +88,7 @@ async def find_collars(
             each.dev_eui,
             each.ranch_id,
             each.herd_id,
-            "retired" if each.is_retired else "active",
+            "former" if each.is_former else "retired" if each.is_retired else "active",
         ]
         for each in matches.items
     )

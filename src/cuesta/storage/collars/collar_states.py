@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from cuesta.domain.ear_tags import normalize_ear_tag
+from cuesta.domain.ear_tags import remove_separators
 from cuesta.domain.status import NO_FIX_TIMEOUT_S, SILENCE_S, CollarFacts, get_collar_readiness
 from cuesta.protocol.fence import Point
 from cuesta.protocol.report import Containment
@@ -205,7 +205,7 @@ async def list_collars(
             OR strpos(build_ear_tag_key(concat(animal_id, dev_eui)), build_ear_tag_key($6)) > 0
         ) ORDER BY dev_eui LIMIT $7
     """
-    text = normalize_ear_tag(search or "")
+    text = remove_separators(search or "")
     batch_size = BATCH_SIZE if only_unconfirmed or only_unreachable else min(limit, BATCH_SIZE)
     collars: list[Collar] = []
     while len(collars) < limit:
@@ -217,7 +217,7 @@ async def list_collars(
             for collar in batch
             if not (only_unconfirmed and collar.has_due_fence)
             and (not only_unreachable or collar.facts.is_unreachable)
-            and (text in collar.dev_eui.lower() or text in normalize_ear_tag(collar.animal_id or ""))
+            and (text in collar.dev_eui.lower() or text in remove_separators(collar.animal_id or ""))
         )
         if len(batch) < batch_size:
             break

@@ -3,7 +3,7 @@
 import re
 from typing import Any
 
-from cuesta.domain.ear_tags import normalize_ear_tag
+from cuesta.domain.ear_tags import SEPARATORS_PATTERN, remove_separators
 from cuesta.storage.connection.database import Database
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
@@ -11,20 +11,31 @@ _NORMALIZED_EAR_TAG = r"lower(regexp_replace(animal_id, '\s', '', 'g'))"
 
 
 async def search_collars(database: Database, text: str, limit: int) -> list[dict[str, Any]]:
-    """Return the collars whose ear tag or DevEUI contains `text`. Whole ear tags come first, retired last.
+    """Return the collars whose DevEUI, or present or former ear tag, contains `text`.
 
-    Case and white space are ignored, and so are the separators with which a label prints a DevEUI.
+    Whole ear tags come first, and retired collars and former ear tags last. Case and separators are ignored.
     """
     pattern = build_ear_tag_pattern(text)
     rows = await database.fetch(
-        """
-        SELECT dev_eui, animal_id, herd_id, ranch_id, name AS ranch_name, retired_at IS NOT NULL AS is_retired
-        FROM collars JOIN ranches USING (ranch_id) WHERE animal_id ~ $1 OR strpos(dev_eui, $2) > 0
-        ORDER BY animal_id ~ $3 IS NOT TRUE, is_retired, dev_eui LIMIT $4
+        f"""
+        WITH present AS (
+            SELECT dev_eui, animal_id, herd_id, ranch_id, retired_at NOTNULL AS is_retired, false AS is_former
+            FROM collars WHERE animal_id ~ $1 OR strpos(dev_eui, $2) > 0
+        ), former AS (
+            SELECT DISTINCT ON (ranch_id, {_NORMALIZED_EAR_TAG}) dev_eui, animal_id, herd_id, ranch_id, false, true
+            FROM periods WHERE ended_at < 'Infinity' AND animal_id ~ $1
+                AND (ranch_id, {_NORMALIZED_EAR_TAG}) NOT IN (
+                    SELECT ranch_id, {_NORMALIZED_EAR_TAG} FROM present WHERE animal_id NOTNULL
+                )
+            ORDER BY ranch_id, {_NORMALIZED_EAR_TAG}, ended_at DESC
+        )
+        SELECT matches.*, name AS ranch_name
+        FROM (TABLE present UNION ALL TABLE former) AS matches JOIN ranches USING (ranch_id)
+        ORDER BY animal_id ~ $3 IS NOT TRUE, is_retired OR is_former, dev_eui, animal_id LIMIT $4
         """,
         pattern,
         extract_dev_eui_part(text),
-        rf"^\s*{pattern}\s*$",
+        f"^{SEPARATORS_PATTERN}{pattern}{SEPARATORS_PATTERN}$",
         limit,
     )
     return [dict(row) for row in rows]
@@ -56,8 +67,14 @@ async def search_former_animals(ranch: RanchSnapshot, text: str, limit: int) -> 
 
 
 def build_ear_tag_pattern(text: str) -> str:
-    """The pattern has both cases, because the database's locale may fold only ASCII."""
-    return r"\s*".join(f"(?:{re.escape(each)}|{re.escape(each.upper())})" for each in normalize_ear_tag(text))
+    """Return the regular expression for the ear tags that contain `text`, in any case and with any separators.
+
+    It has both cases, because the database's locale may fold only ASCII.
+    """
+    characters = remove_separators(text)
+    return SEPARATORS_PATTERN.join(
+        f"(?:{re.escape(character)}|{re.escape(character.upper())})" for character in characters
+    )
 
 
 def extract_dev_eui_part(text: str) -> str | None:

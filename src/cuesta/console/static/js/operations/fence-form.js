@@ -80,8 +80,10 @@ export function createFenceFormView(context, options, ...fields) {
   };
 }
 
+const UNFENCED_WARNING_CODES = ["no_handover", "unfenced_walk", "animals_outside", "fence_removed"];
+
 function createHandoverNotice(warnings) {
-  return warnings.some(({ code }) => code === "no_handover")
+  return warnings.some(({ code }) => UNFENCED_WARNING_CODES.includes(code))
     ? createHint(
         translate("The other collars keep the previous fence open until their animal has walked in."),
       )

@@ -41,14 +41,15 @@ export function createSearchView({ api, buildLink, startPoller }) {
 }
 
 function createMatchRow(buildLink, match) {
-  const route = match.is_retired
+  const state = match.is_retired ? translate("Retired collar") : match.is_former && translate("Former ear tag");
+  const route = state
     ? ["animal-history", match.animal_id ?? match.dev_eui]
     : ["animal", match.dev_eui];
   return createRow({
     href: buildLink("ranches", match.ranch_id, ...route),
     title: match.animal_id ?? match.dev_eui,
     details: [
-      joinDetails(match.ranch_name, match.is_retired ? translate("Retired collar") : match.herd_id),
+      joinDetails(match.ranch_name, state || match.herd_id),
       match.animal_id && match.dev_eui,
     ],
     trailing: createIcon("forward"),
