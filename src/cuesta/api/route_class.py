@@ -17,7 +17,7 @@ from cuesta.api.attempts import run_attempt
 from cuesta.api.context import ApiContext, get_context
 from cuesta.api.problems import ProblemError, convert_http_error
 from cuesta.geometry.errors import quote_value
-from cuesta.schema.base import MAX_JSON_BYTES, MAX_JSON_DELIMITER_COUNT, MAX_UPLOAD_BYTES
+from cuesta.schema.base import MAX_JSON_BYTES, MAX_JSON_DELIMITER_COUNT, MAX_UPLOAD_BYTES, Page
 from cuesta.service import overload
 from cuesta.service.http.asgi import HttpError, receive_within
 
@@ -76,6 +76,8 @@ class GuardedRoute(APIRoute):
     def get_route_handler(self) -> Callable[[Request], Coroutine[Any, Any, Response]]:
         handle_request = super().get_route_handler()
         parameter_names = {field.alias for field in get_flat_params(self.dependant)}
+        if isinstance(self.response_model, type) and issubclass(self.response_model, Page):
+            parameter_names.add("limit")  # Clients page through all lists alike, also those of one page.
         has_body = bool(self.body_field) or "requestBody" in (self.openapi_extra or {})
 
         async def guard_request(request: Request) -> Response:

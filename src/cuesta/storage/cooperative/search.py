@@ -22,7 +22,8 @@ async def search_collars(database: Database, text: str, limit: int) -> list[dict
             SELECT dev_eui, animal_id, herd_id, ranch_id, retired_at NOTNULL AS is_retired, false AS is_former
             FROM collars WHERE animal_id ~ $1 OR strpos(dev_eui, $2) > 0
         ), former AS (
-            SELECT DISTINCT ON (ranch_id, {_NORMALIZED_EAR_TAG}) dev_eui, animal_id, herd_id, ranch_id, false, true
+            SELECT DISTINCT ON (ranch_id, {_NORMALIZED_EAR_TAG})
+                dev_eui, animal_id, herd_id, ranch_id, false, true
             FROM periods WHERE ended_at < 'Infinity' AND animal_id ~ $1
                 AND (ranch_id, {_NORMALIZED_EAR_TAG}) NOT IN (
                     SELECT ranch_id, {_NORMALIZED_EAR_TAG} FROM present WHERE animal_id NOTNULL
@@ -67,7 +68,7 @@ async def search_former_animals(ranch: RanchSnapshot, text: str, limit: int) -> 
 
 
 def build_ear_tag_pattern(text: str) -> str:
-    """Return the regular expression for the ear tags that contain `text`, in any case and with any separators.
+    """Return the regular expression for ear tags that contain `text`, in any case and with any separators.
 
     It has both cases, because the database's locale may fold only ASCII.
     """
