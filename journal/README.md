@@ -20,6 +20,7 @@ each named after its symptom.
 
 - [One frame for a group of collars](group-delivery.md)
 - [One stolen collar could give its group a fence](group-key-forgery.md)
+- [Delivering signed group messages](signed-group-delivery.md)
 - [How does a multicast frame hit a window of 40 ms?](timed-multicast.md)
 
 ## Scheduling and airtime
