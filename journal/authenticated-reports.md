@@ -56,6 +56,9 @@ Most rollbacks follow the upgrade before any new fence, so the evidence would no
 them, and assigns its plan again. The first design kept a second `CollarState` for that. Separating the time of the latest uplink from that of the latest contact was enough,
 and the untagged progress reports needed the same separation.
 
+At first any old report of an overdue collar caused that new version. A simulation with forged reports then broke P2 and P3 in about one run of 15: one invented report with a
+wrong tag reached a collar that was out of coverage. The new version now also needs a valid old receipt, of any version.
+
 ## Keys
 
 A random new key is lost with the database, and its collar with it. The next key is therefore an HMAC of the present one under the fleet key. An overdue collar's reports are tried with the

@@ -137,7 +137,9 @@ async def test_invented_uplinks_change_no_status(collar, tmp_path, event):
     await collar.replay_uplinks(build_invented_uplinks(collar))
     assert (await collar.get_contact(), await collar.ranch.list_events()) == (contact, events)
     if event in ("silence", "restore"):  # The collar is overdue.
-        assert (await collar.get_status()).flags[-1:] == ["malformed_report"]
+        overdue_status = await collar.get_status()
+        assert overdue_status.flags[-1:] == ["malformed_report"]
+        assert overdue_status.desired_version == status.desired_version
     else:
         assert await collar.get_status() == status
     await collar.report_until(lambda status: status.has_due_fence and not status.flags)

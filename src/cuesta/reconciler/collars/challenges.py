@@ -16,7 +16,7 @@ from cuesta.reports.liveness import (
     has_proven_liveness,
     may_precede_restore,
 )
-from cuesta.reports.trackers import get_counter_order
+from cuesta.reports.trackers import get_authenticated_tracker, get_counter_order
 from cuesta.reports.tracking import Novelty, Reading
 
 # This interval limits the versions that a collar consumes if no reissue helps it.
@@ -53,11 +53,16 @@ def detect_storage_loss(
 
 
 def request_rollback_evidence(collar: CollarState, received_at: float) -> StorageLoss | None:
-    """Give a collar that seems to be rolled back a new version, whose receipt no earlier report can have."""
-    record, order = collar.record, get_counter_order(collar)
-    if order is None or collar.is_protocol_3 or not record.last_version:
+    """Give a collar that seems to be rolled back a new version, whose receipt no earlier report can have.
+
+    It must have sent a valid old receipt first, because anyone can invent the rest of an old report.
+    """
+    record, tracker = collar.record, get_authenticated_tracker(collar)
+    if not (tracker and tracker.legacy_receipt_version and record.last_version) or collar.is_protocol_3:
         return None
-    if record.last_version > max(order.upgrade_version, record.confirmed_version, record.stored_version):
+    if record.last_version > max(
+        tracker.order.upgrade_version, record.confirmed_version, record.stored_version
+    ):
         return None
     return StorageLoss(
         record.dev_eui,

@@ -298,7 +298,7 @@ class CollarState(ObservedCollar, gc=False):
         record = self.record
         is_recorded = result is ClaimResult.RECORDED
         if is_recorded and claim.may_show_rollback and (tracker := get_authenticated_tracker(self)):
-            tracker.has_rollback_evidence |= claim.version > tracker.order.upgrade_version
+            tracker.legacy_receipt_version = max(tracker.legacy_receipt_version, claim.version)
         if is_recorded and claim.kind is ReceiptKind.STORED and claim.version >= record.stored_version:
             if self.is_protocol_3 and claim.version > max(record.stored_version, self.newest_version):
                 self.stored = None  # An untagged receipt precedes the tagged report of its version.

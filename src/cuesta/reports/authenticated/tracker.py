@@ -43,13 +43,18 @@ class AuthenticatedTracker(Struct, gc=False):
     unchecked_return: int | None = None  # Always None, because each change of the count is committed
     needs_whole_state: bool = False  # The collar has stopped sending a field that the backend lacks.
     rejection: Condition | None = None  # Why an uplink since the latest contact was not authentic
-    has_rollback_evidence: bool = False  # Since the latest contact, the collar has sent a legacy receipt.
+    # The highest version with a valid receipt of protocol 1 or 2 since the latest contact, or 0
+    legacy_receipt_version: int = 0
     _known_key: bytes = b""  # The key that has `order.key_id`, if it is known
     _fingerprint: bytes = b""  # That of the latest new uplink
     _status: Status | None = None
     _digest: int | None = None
     _incomplete_count: int = 0
     _lacks_area: bool = False  # The latest position could not be completed.
+
+    @property
+    def has_rollback_evidence(self) -> bool:
+        return self.legacy_receipt_version > self.order.upgrade_version
 
     def update_record(self, collar: ObservedCollar) -> None:
         """The record can be from before the commit of a key that the collar already uses."""
@@ -145,7 +150,7 @@ class AuthenticatedTracker(Struct, gc=False):
         if key != self._known_key:
             self._adopt_key(collar, key)
         order.report_number = number
-        self.rejection, self.has_rollback_evidence = None, False
+        self.rejection, self.legacy_receipt_version = None, 0
         if self._status and source.status_digest is not None and source.status_digest == self._digest:
             source = source.add_status(self._status)
         report = credible_report = convert_report(source, order.containment)
