@@ -6,6 +6,7 @@ each named after its symptom.
 
 ## Collar protocol
 
+- [The wire format of protocol 3](protocol-3.md)
 - [What each capability of protocol 2 gains](collar-protocol-2.md)
 - [Fence encoding](fence-encoding.md)
 - [Large fragments](large-fragments.md)
@@ -18,9 +19,10 @@ each named after its symptom.
 
 ## Group delivery
 
+- [Delivering signed group messages](signed-group-delivery.md)
+- [Does a stolen collar cost only time?](stolen-collars.md)
 - [One frame for a group of collars](group-delivery.md)
 - [One stolen collar could give its group a fence](group-key-forgery.md)
-- [Delivering signed group messages](signed-group-delivery.md)
 - [How does a multicast frame hit a window of 40 ms?](timed-multicast.md)
 
 ## Scheduling and airtime
@@ -50,11 +52,12 @@ each named after its symptom.
 
 ## Reports, escapes and proofs
 
+- [Reports that say what the backend used to guess](authenticated-reports.md)
+- [Keys for animals and herds, and unknown time in proofs](animal-keys.md)
 - [One clock, and no promise that depends on uplink order](one-clock.md)
 - [Recovering from timestamps in the future](wrong-timestamps.md)
 - [Escapes that were hidden, merged or ended late](undecidable-order.md)
 - [Escapes in any order, and proofs that state uncertainty](escapes-and-proofs.md)
-- [Keys for animals and herds, and unknown time in proofs](animal-keys.md)
 - [Metrics of animals, and the early report of a late move](ranch-metrics.md)
 
 ## Plans, risks and maps
@@ -69,9 +72,10 @@ each named after its symptom.
 
 ## Nodes, ingress and overload
 
+- [A control plane that does not grow with the cluster](control-plane.md)
+- [Where the backend's time goes on one machine](where-the-time-goes.md)
 - [Ranch ownership and takeover](ranch-ownership.md)
 - [Placing cells on nodes](placement.md)
-- [A control plane that does not grow with the cluster](control-plane.md)
 - [Reaching a surviving load balancer](load-balancing.md)
 - [TLS between load balancers and nodes](node-tls.md)
 - [An ingress that sheds overload](ingress.md)
@@ -99,6 +103,7 @@ each named after its symptom.
 - [A database node that returns with an old disk](old-disks.md)
 - [A primary that resumed from a memory snapshot lost commits](memory-snapshots.md)
 - [Nodes of the previous release during a migration](upgrade.md)
+- [A full disk on the primary stopped all writes](full-disks.md)
 
 ## Backups and restores
 
@@ -109,8 +114,8 @@ each named after its symptom.
 
 ## People, notifications and the console
 
-- [People and devices](people-and-devices.md)
 - [One identity across ranches](one-identity.md)
+- [People and devices](people-and-devices.md)
 - [Notifications](notifications.md)
 - [Notifications that always progress](notification-progress.md)
 - [What an unassigned destination is told after someone has left](withheld-alert-times.md)
@@ -137,6 +142,9 @@ each named after its symptom.
 - [Supervising the local cluster](process-supervision.md)
 - [The benchmark's load](benchmark-load.md)
 - [One machine per measured run](measurement-machines.md)
+- [A benchmark on several hosts](benchmark-on-several-hosts.md)
+- [What a load generator costs](generator-cost.md)
+- [Why was the slowest 1% slow?](delay-causes.md)
 
 ## Figures of releases
 

@@ -12,6 +12,7 @@ RELEASE_COMMITS = {
     "0.3.0": "8cf9567",
     "0.4.0": "09eadc7",
     "0.4.1": "3081aa5",
+    "0.4.2": "e216e44c",
 }
 REPOSITORY_DIRECTORY = Path(__file__).parents[3]
 
