@@ -60,7 +60,9 @@ def build_proof_edit(version, rings, start, end):
     times |= dict.fromkeys(("due_until", "possible_until"), format_time(end))
     return {
         "rings": rings,
-        "assignments": [{"version": version, "receipts": [{"kind": "confirmed"}], **times}],
+        "assignments": [
+            {"dev_eui": DEV_EUI, "version": version, "receipts": [{"kind": "confirmed"}], **times}
+        ],
     }
 
 
@@ -71,6 +73,7 @@ def build_sample_history():
         {"sequence": 2, "type": "ranch_released", "occurred_at": format_time(70), "dev_eui": None},
     ]
     escape = {
+        "dev_eui": DEV_EUI,
         "kind": "escaped",
         "started_at": format_time(40),
         "ended_at": format_time(50),

@@ -52,6 +52,7 @@ PLANTED_VIOLATIONS = {
     "check_event_followers": (("streamed_event 2", "event", "sequence"), 3),
     "check_release_events": (("final", "events", 1, "type"), "herd_ready"),
     "check_notifications": (("notification", "sequence"), 2),
+    "check_proof_collars": (("proof", "statement", "incidents", 0, "dev_eui"), "02C0000000000002"),
     "check_proof_receipts": ((*FIRST_ASSIGNMENT, "receipts"), []),
     "check_proof_enforcements": ((*FIRST_ASSIGNMENT, "possible_from"), None),
     "check_proof_due_fences": ((*FIRST_ASSIGNMENT, "due_until"), format_time(30)),

@@ -1,12 +1,22 @@
-"""Rules for each collar's proof of the whole run."""
+"""Rules for each collar's proof of the whole run.
+
+The animals have no ear tags, so a proof also has the earlier collars of each animal that wore its collar.
+"""
 
 from tests.promise_check.checker.history import TIME_TOLERANCE_S
 from tests.promise_check.checker.values import parse_time
 
 
-def list_assignments(proof):
+def list_all_assignments(proof):
     edits = proof["statement"]["edits"]
     return [assignment | {"rings": edit["rings"]} for edit in edits for assignment in edit["assignments"]]
+
+
+def list_assignments(proof):
+    """Return the assignments of the proof's own collar."""
+    return [
+        assignment for assignment in list_all_assignments(proof) if assignment["dev_eui"] == proof["dev_eui"]
+    ]
 
 
 def contains_time(period, start_field, end_field, time, margin_s):
@@ -17,8 +27,42 @@ def list_escapes_at(proof, time, margin_s):
     return [
         incident
         for incident in proof["statement"]["incidents"]
-        if incident["kind"] == "escaped" and contains_time(incident, "started_at", "ended_at", time, margin_s)
+        if (incident["dev_eui"], incident["kind"]) == (proof["dev_eui"], "escaped")
+        and contains_time(incident, "started_at", "ended_at", time, margin_s)
     ]
+
+
+def list_replaced_collars(history, dev_eui):
+    """Return each collar from which a sequence of replacements leads to `dev_eui`."""
+    dev_euis = {dev_eui}
+    for operation in reversed(history.saved_operations):
+        if operation["name"] == "replacement" and operation["body"]["dev_eui"] in dev_euis:
+            dev_euis.add(operation["target"]["dev_eui"])
+    return dev_euis - {dev_eui}
+
+
+def check_proof_collars(history):
+    """PRF2: another collar in a proof is one that its collar has replaced, with receipts that it has sent."""
+    for proof in history.records["proof"]:
+        dev_eui = proof["dev_eui"]
+        allowed = {dev_eui} | list_replaced_collars(history, dev_eui)
+        assignments = list_all_assignments(proof)
+        listed = {entry["dev_eui"] for entry in assignments + proof["statement"]["incidents"]}
+        stated = {
+            (assignment["dev_eui"], receipt["kind"], assignment["version"])
+            for assignment in assignments
+            for receipt in assignment["receipts"]
+        }
+        sent = {
+            (sender, *receipt)
+            for sender in listed
+            for report in history.reports[sender]
+            for receipt in report["receipts"]
+        }
+        yield (
+            listed <= allowed and stated <= sent,
+            f"collar {dev_eui}: unrelated {listed - allowed}, unsent {stated - sent}",
+        )
 
 
 def check_proof_receipts(history):
