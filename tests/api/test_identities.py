@@ -8,6 +8,7 @@ from cuesta.cli.common.logins import load_logins
 from cuesta.client.api import CuestaClient
 from cuesta.schema.people import RoleRequest, TokenRequest
 from tests.api.test_devices import add_device, get_roles, join_both
+from tests.reproductions.support.violations import IS_CONTROL, ViolationError, mark_open_bug
 from tests.support.api import (
     ADMIN_TOKEN,
     accept_code,
@@ -115,6 +116,16 @@ async def test_an_owner_who_poses_as_a_person_gains_and_removes_no_membership(se
     assert await get_roles(server, office["token"]) == {other_ranch.id: "owner"}
     entry = await anext(other_ranch.admin.people.list_access_log())
     assert (entry.action, entry.details["author_token_id"]) == ("token_revoked", impostor["id"])
+
+
+@mark_open_bug()
+async def test_an_owner_who_poses_as_a_person_ends_no_device_in_another_ranch(server, ranch, other_ranch):
+    first, phone = await join_both(server, ranch, other_ranch)
+    impostor = await join_as_member(server, ranch, first["person_id"])
+    if not IS_CONTROL:
+        assert (await revoke_device(server, impostor["token"], first["id"])).status < 300
+    if other_ranch.id not in await get_roles(server, phone["token"]):
+        raise ViolationError(f"a device that an owner of {ranch.id} added has ended access to another ranch")
 
 
 async def test_an_owners_revocation_is_told_to_the_other_ranch_and_to_the_person(server, ranch, other_ranch):

@@ -46,7 +46,7 @@ async def test_standbys_reconnect_to_a_primary_that_was_not_rolled_back(store):
         assert await store.database.find_primary() == index
 
 
-async def resume_snapshot(node, image_directory, observation_time_s=OBSERVATION_TIME_S):
+async def resume_snapshot(node, image_directory):
     """As after a resumed snapshot, no start check runs, and Patroni finds a running primary with old data."""
     options = "-c hba_file=$directory/data/pg_hba.conf -c ident_file=/dev/null"
     start_server = f'cd / && "{await find_program("pg_ctl")}" start -D $directory/data -o "{options}"'
@@ -55,7 +55,7 @@ async def resume_snapshot(node, image_directory, observation_time_s=OBSERVATION_
         patch.setattr(patroni, "LAUNCH_SCRIPT", patroni.LAUNCH_SCRIPT.replace("cd /", start_server))
         patch.setattr(patroni, "prepare_database_start", lambda *_: asyncio.sleep(0))
         await node.start()
-    await asyncio.sleep(observation_time_s)
+    await asyncio.sleep(OBSERVATION_TIME_S)
 
 
 @pytest.mark.parametrize("standby_state", ["streaming", "stopped until the snapshot", "stopped"])
@@ -138,7 +138,7 @@ async def test_snapshot_that_only_a_stopped_standby_contradicts_loses_no_commit(
         await asyncio.gather(node.kill(), complete.kill())
         await lagging.start()
         row_count = len(writer.acknowledged_at)
-        await resume_snapshot(node, tmp_path / "image", observation_time_s=5)
+        await resume_snapshot(node, tmp_path / "image")
         if is_elected_again:
             find_postmaster(node).send_signal(signal.SIGQUIT)
             await wait_until("the promotion is blocked", is_promotion_blocked)

@@ -13,10 +13,23 @@ CASES = [
     pytest.param(path, id=path.stem, marks=[OPEN_BUG] if path.parent.name == "open" else [])
     for path in sorted(DIRECTORY.rglob("*.jsonl"))
 ]
+# The firmware "groups" no longer joins a group, so these sequences also run with the firmware that does.
+GROUP_CASES = [
+    case for case in CASES if all(text in case.values[0].read_text() for text in ('"groups"', "FormGroups"))
+]
+
+
+async def verify_sequence(directory, text):
+    async with start_backend(directory) as backend:
+        result = await backend.run_steps(parse_steps(text))
+    assert result.error is None, result.format_failure()
 
 
 @pytest.mark.parametrize("path", CASES)
 async def test_saved_sequence_follows_the_model(tmp_path, path):
-    async with start_backend(tmp_path) as backend:
-        result = await backend.run_steps(parse_steps(path.read_text()))
-    assert result.error is None, result.format_failure()
+    await verify_sequence(tmp_path, path.read_text())
+
+
+@pytest.mark.parametrize("path", GROUP_CASES)
+async def test_saved_sequence_follows_the_model_with_signed_groups(tmp_path, path):
+    await verify_sequence(tmp_path, path.read_text().replace('"groups"', '"protocol 3"'))

@@ -1,6 +1,7 @@
 """Group delivery with failed maintenance, exceptions and members that differ."""
 
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 from msgspec import structs
@@ -12,6 +13,7 @@ from cuesta.protocol.group_records import RanchGroups
 from cuesta.protocol.move_list import MoveList
 from cuesta.protocol.report import NO_TRANSFER, TransferState
 from cuesta.reconciler.collars.commands import choose_command_payload, record_command
+from cuesta.reconciler.groups.messages import GroupMessages
 from cuesta.reconciler.groups.sender import GroupSender
 from cuesta.reconciler.groups.sessions import GroupSessions
 from cuesta.reconciler.settings import EncodingName
@@ -38,6 +40,19 @@ def plan_implied_handover(fingerprint, max_payload_bytes=24):
     return plan_move_list(
         MoveList(moves, False), preceding_fingerprint=fingerprint, max_payload_bytes=max_payload_bytes
     )
+
+
+def test_members_with_different_implied_predecessors_share_no_message(herd):
+    state = next(iter(herd.roster.groups.values()))
+    recipients = list(herd.roster.iterate_collars(state))[:3]
+    plans = [plan_implied_handover(fingerprint, 51) for fingerprint in (1, 2, 2)]
+    assert plans[0].encoded == plans[1].encoded
+    deliveries = {
+        member.dev_eui: Mock(collar=collar, retry_at=0, body_plan=plan)
+        for (member, collar), plan in zip(recipients, plans, strict=True)
+    }
+    message = GroupMessages(state, herd.roster, deliveries).create_message(plans[1], recipients[1:2])
+    assert message.member_bitmap == sum(member.bit for member, _ in recipients[1:])
 
 
 def test_checksum_of_a_started_transfer_follows_the_predecessor_of_a_member(herd, monkeypatch):
