@@ -58,6 +58,7 @@ class Device:
         self.geometries = {0: None}  # These are the geometries of all versions that the collar has enforced.
         self.enforcements = [(0, 0)]  # Each pair is the time of an activation and its version.
         self.open_geometries = [(0, ())]  # Each pair is a time, and the fences that were open from then on.
+        self.has_mistyped_key = False
         self.delivered_uplinks = []
         self.webhook_times_s = []  # Each is the time of a report with a containment, and of its webhook.
         # These payloads were sent to this collar, lost or not. Each has its group, or else None.

@@ -15,6 +15,8 @@ async def check_accepted_uplink(world, ranch, name, uplink, is_duplicate):
     report = uplink.report
     if name not in ranch.model.collars or not report.containment:
         return
+    if device.has_mistyped_key and report.escape_count is not None:
+        return  # docs/reference/reports.md: a report of protocol 3 with a wrong tag changes no status.
     is_pruned = uplink.sent_s + min(0, uplink.clock_error_s) <= world.prune_cutoff_s
     if report.containment == "escaped" and (is_pruned or uplink.sent_s <= world.restored_s):
         await world.reset_reports(ranch, [name])  # The record by which to recognize this replay may be gone.

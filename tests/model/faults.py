@@ -96,8 +96,10 @@ class Faults:
         await world.require_success(
             ranch, "PATCH", path, {"key": device.key[::-1].hex(), "confirm_key_change": True}
         )
+        device.has_mistyped_key = True
         for _ in range(3):
             await world.radio.exchange_frames([step.dev_eui], 30)
+        device.has_mistyped_key = False
         await world.require_success(
             ranch, "PATCH", path, {"key": device.key.hex(), "confirm_key_change": True}
         )
