@@ -58,6 +58,9 @@ no further lookup. Clipping that one row to each animal gives both the old anima
 It costs one row for each fitting. An incident that a change of collar interrupts has `is_truncated`. Time without any
 collar belongs to the subject and not to a collar, so it is a list of its own.
 
+The first version ended the gap at any report. A reused collar's first reports can be too small for a containment, so those
+now advance `unknown_until`, and the proof joins the adjacent rows.
+
 Between two reports of one collar on one animal, up to 30 minutes still count as covered.
 
 ## Records in the future
@@ -72,16 +75,35 @@ during the lead look ordinary; that remains a known issue. Writing the test also
 ## Searches of the model-based test
 
 The model now has its own keys. It requires them to pair one to one with the API's, an incident for each instant before a
-collar's first report on its animal, and `periods_without_collar` exactly when the subject has no collar. With
+collar's first report of its animal's containment, and `periods_without_collar` exactly when the subject has no collar. With
 `--frequent-regroupings` it replaces the collars of escaped and untagged animals, and gives a renamed or merged herd's id to
 a new herd. The searches from seed 60300000 on also correct ear tags.
 
-Each search is `python -m tests.model run --process-count 3`, on a shared machine.
+Each search is `python -m tests.model run` with 3 processes, or 2 in the first, on a shared machine.
 
 | First seed | Sequences | Option | Operations | Failures |
 |---|---|---|---|---|
 | 60000000 | 6 | `--frequent-regroupings` | 277 | 0 |
 | 60100000 | 200 | `--frequent-regroupings` | 8,805 | 0 |
+| 60200000 | 400 | | 21,604 | 1 |
+| 60300000 | 300 | `--frequent-regroupings` | 13,580 | 3 |
+| 60400000 | About 140, then stopped | `--frequent-regroupings` | Not counted | 20 |
+| 60500000 | 180 | `--frequent-regroupings` | 8,086 | 2 |
+| 60600000 | 75 | `--frequent-restores` | 3,233 | 1 |
 
-The first two searches had 700 replacements and 209 renamings. The saved sequence 55000232 failed once during this work;
-[that account](bugs/report-placed-before-its-predecessor.md) also has seed 58000270.
+That is 55,585 operations, on changing code, against a target of 200,000 without a failure. At 10 to 20 operations a second,
+the target needs three to six hours with three processes. The searches from 60400000 on include collars of protocol 3.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 60200371 | A reissue was committed between the model's reads of the herds and of the collars. Each answer was right. | The check is unchanged, so this false alarm can recur. |
+| 60300016 | **A bug:** a collar was refitted while its first contact was unwritten, so no row took the mark. I had seen this race and judged it too rare. | Fixed and saved. |
+| 60300120, 60300179 | The same symptom, just after another ear tag. | Both pass with that fix. |
+| 17 from 60400007 on | The model did not know that an escape count shows an escape between two reports. | The model was corrected. I replayed one. |
+| 60400031, 60400046, 60400058 | The model expected a proof for a former id that only an empty herd had. | The model now accepts the 404. |
+| 60500013 | The model expected an event for a report of protocol 3 under a mistyped key. | The model was corrected. Saved. |
+| 60500172 | The model did not know that an escape count proves a return. | It passes with the corrected model. |
+| 60600045 | After a restore, an undo removed the fence that follows a pen, and so replaced a lost stored move. | **Open**, and saved. The farmer was warned of the removal, so the model's rule may be too strict. |
+
+The saved sequence 55000232 failed once during this work; [that account](bugs/report-placed-before-its-predecessor.md) also has
+seed 58000270.
