@@ -248,6 +248,20 @@ async def test_a_scheduled_move_is_stored_and_confirmed(collar):
     assert collar.downlink_count <= 3
 
 
+@pytest.mark.parametrize("has_takeover", [False, True])
+async def test_a_report_without_the_stored_version_does_not_end_the_status_stored(collar, has_takeover):
+    await settle_collar(collar)
+    await collar.ranch.save([COW_1], create_paddock(7), activate_at=int(collar.ranch.now + 86_400))
+    await collar.report_until(lambda status: status.status == "stored")
+    if has_takeover:
+        await collar.start_node()
+    for _ in range(8):
+        await collar.send_reports(OUTSIDE, after_s=30)
+        assert (await collar.get_status()).status == "stored"
+    collar.firmware.erase_storage()
+    await collar.report_until(lambda status: status.status == "pending")
+
+
 @pytest.mark.parametrize("keeps_flash", [True, False])
 @pytest.mark.parametrize(("capabilities", "protocol"), [(None, 1), (REFERENCE_CAPABILITIES, 2)])
 async def test_a_rollback_converges_and_survives_replays(collar, capabilities, protocol, keeps_flash):

@@ -52,8 +52,10 @@ FACT_COLUMNS = f"""
     (reported_version > confirmed_version
         OR (reported_version < confirmed_version AND reported_at > confirmed_at)) IS TRUE AS is_contradicted,
     CASE WHEN greatest(reported_stored_version, reported_version, confirmed_version) < stored_version
-        AND reported_stored_version IS NOT NULL THEN reported_at > (
-            SELECT received_at FROM receipts r
+        AND reported_stored_version IS NOT NULL THEN (
+            -- A small report can have the active version alone, so the stored one has its own time.
+            SELECT reported_at > received_at AND (stored_reported_at <= received_at) IS NOT TRUE
+            FROM receipts r
             WHERE r.dev_eui = c.dev_eui AND r.version = c.stored_version AND kind = 'stored'
         ) AND (
             -- A later small report also lacks a move that the collar has activated since.
