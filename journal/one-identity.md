@@ -13,7 +13,7 @@ through the API before the change:
 | A ranch's last owner is removed. | 204, with no body. |
 
 The mechanism had been patched three times: deferred revocations, `same_name_only`, and a transfer of destinations by name.
-All three are deleted.
+The last two are deleted.
 
 ## The constraint
 
@@ -34,11 +34,26 @@ These were compared by reasoning about who can obtain which secret. Only the las
 
 ## Decisions
 
-**A person's revocation ends the device everywhere.** 0.4.2 chose the opposite, and had two tests with the same requests and
-opposite answers. One of them has to lose. A stolen phone that is still an owner can remove every fence, while an owner who poses
-as Dora can only sign her out, under a token that the log names. The damage is bounded in three ways. Such a device reaches only
-devices that have had its ranch, and those added from them. It learns no other ranch's name. And it never ends a membership.
-An owner's own routes still change only her ranch, but the device's other ranches are now told.
+**A person's revocation ends the device only where the revoking device is that person.** 0.4.2 had two tests with the same
+requests and opposite answers: the lost phone ends everywhere, and an owner who poses as Dora ends nothing elsewhere. The first
+version of this design chose the phone, since a stolen owner's phone can remove every fence. That was wrong: it broke the promise
+that an owner changes access only in her own ranch, and let her sign out a manager. The phone's test is an expected failure again.
+
+In the other ranches the revocation is a request, of which their owners are told. These rules for completing it were compared:
+
+| It takes effect when the ranch admits | Result |
+|---|---|
+| The revoking device, with the same name and role (0.4.2) | "Dora" for "Dóra", or another role, leaves the phone an owner. |
+| Any later device of the person's id | The posing owner's request fires when Dora adds a laptop. |
+| The revoking device, under any name | B invites A's owner as the viewer "Neighbour". She accepts on the posing device, and ends B's owner. |
+| The revoking device, by `person_id` or under the name without case and accents, in any role | Chosen. B's owner chooses both, so B has said who holds the device. |
+
+The same comparison keeps "Neighbour" from taking over a membership whose person is signed out. It cannot tell a posing owner from
+a member of the same name, if B invites her too.
+
+**A revoked device stays in the list, whether or not it has another ranch.** Listing it only until it has ended everywhere would
+tell the posing owner that there is another ranch, and when it acts. So did `has_other_ranches`, and a warning that appeared only
+for such a device. The dialog and the list now depend only on the caller's ranches, and a test compares both cases.
 
 **A membership outlasts its devices.** The first sketch had no such state. Signing out would then have ended a farmer's email
 alerts, and revoking the lost phone would have removed Dora from B. A row without a secret now holds the membership, so restores
@@ -58,7 +73,7 @@ memberships with one name and exactly the same devices, which changes nothing th
 **A dialog shows a dry run.** The console had its own copy of the recursion, which knew nothing of invitations. The server now
 makes the change and rolls it back.
 
-Two uses of names remain, and neither says who a person is. A new destination without `person_id` still defaults to its only
+Two other uses of names remain, and neither says who a person is. A new destination without `person_id` still defaults to its only
 namesake: requiring the field would break every documented call, and leaving it unassigned would pause its alerts when anyone
 leaves. And the command line retries with an earlier saved login of the same name, which that user has anyway.
 

@@ -25,7 +25,7 @@ helped the logins that are already saved.
 A stream checked its token only when it opened, and lasted 30 s. It now checks before each batch of events, at the cost of one
 query for each stream and batch.
 
-The tests are in `tests/api/test_devices.py`, including one in which an owner poses as the person.
+The tests are in `tests/api/test_identities.py`, including one in which an owner poses as the person.
 
 ## Who can do what
 

@@ -30,6 +30,7 @@ class Grant:
     creator: "Grant | None"
     id: str | None = None
     is_valid: bool = True
+    requesters: set = field(default_factory=set)  # These devices have a pending request to revoke it.
 
     @property
     def ranch_id(self):
@@ -38,6 +39,22 @@ class Grant:
     @property
     def is_known_to_creator(self):
         return self.device.is_open or self.device.is_direct
+
+
+def is_same_name(first, second):
+    return first.name.replace("ó", "o") == second.name.replace("ó", "o")
+
+
+def filter_controlled(grants, caller_grants):
+    return [
+        grant
+        for grant in grants
+        if any(
+            own.member.role == "manager"
+            or (own.ranch_id == grant.ranch_id and is_same_name(own.member, grant.member))
+            for own in caller_grants
+        )
+    ]
 
 
 class AccessModel:
@@ -95,7 +112,8 @@ class AccessModel:
     def list_own_devices(self, device):
         members = [grant.member for grant in self.list_grants(device)]
         own = self.list_own_grants([grant for grant in self.grants if grant.member in members], None, True)
-        return list(dict.fromkeys(grant.device for grant in own if grant.is_valid))
+        controlled = filter_controlled(own, self.list_grants(device))
+        return list(dict.fromkeys(grant.device for grant in controlled if grant.is_valid))
 
     def revoke_grants(self, roots, caller, all_ranches=False):
         """Return the ended grants of the holder of `roots`. What they were shown ends too."""
@@ -115,7 +133,19 @@ class AccessModel:
 
     def revoke_own_device(self, device, caller):
         roots = [grant for grant in self.grants if grant.device is device]
-        self._keep_members(self.revoke_grants(roots, caller, all_ranches=True))
+        own = self.list_own_grants(roots, caller, all_ranches=True)
+        self._end_own_grants(filter_controlled(own, self.list_grants(caller)), caller)
+        for grant in own:
+            if grant.is_valid:
+                grant.requesters.add(caller)
+
+    def _end_own_grants(self, roots, caller, spared=()):
+        ended = [grant for grant in self.revoke_grants(roots, caller) if grant not in spared]
+        for grant in spared:
+            grant.is_valid = True
+        self._keep_members(ended)
+        for grant in (*roots, *ended):
+            grant.requesters.clear()
 
     def sign_out(self, grants):
         for grant in grants:
@@ -151,6 +181,8 @@ class AccessModel:
         device.secret, invitation.is_open = secret, False
         for grant in invited:
             grant.device = device
+        pending = [g for g in self.grants if current in g.requesters and g.device not in (current, device)]
+        self._end_own_grants(filter_controlled(pending, invited), device, spared=held)
         if held and sum(grant.member is invited[0].member for grant in self.grants) == 1:
             self._join_person(invited[0], held)
         for grant in invited:
@@ -172,7 +204,7 @@ class AccessModel:
         ]
         if not members:
             invited.person, invited.person_id = person, held[0].member.person_id
-        elif own or not self.list_grants(member=members[0]):
+        elif own or (is_same_name(members[0], invited) and not self.list_grants(member=members[0])):
             grant.member = members[0]
             grant.member.name = (own or [invited])[0].name
             self.set_role(grant.member, invited.role, grant.device)

@@ -134,12 +134,24 @@ class Sequence:
         device = self._choose([device for device in devices if device is not caller])
         grant = self._choose([grant for grant in self._model.list_grants(device) if grant.id])
         roles = self._model.get_roles(caller)
+        other_tokens = await self._list_other_tokens(roles)
         await self._end_access(
             ("DELETE", f"/v1/identity/devices/{grant.id}?", caller.secret),
             lambda: self._model.revoke_own_device(device, caller),
             [STAFF, *self._ranch_ids] if roles.get(STAFF) == "manager" else list(roles),
         )
-        assert self._model.get_roles(device) == {}
+        if roles.get(STAFF) == "manager":
+            assert self._model.get_roles(device) == {}
+        elif STAFF not in roles:
+            assert await self._list_other_tokens(roles) == other_tokens
+
+    async def _list_other_tokens(self, ranch_ids):
+        """Return the valid tokens of the staff and of the ranches that `ranch_ids` lacks."""
+        tokens = {}
+        for ranch_id in {STAFF, *self._ranch_ids}.difference(ranch_ids):
+            people = (await self._call_api("GET", f"{get_prefix(ranch_id)}/people", ADMIN_TOKEN))["items"]
+            tokens |= {token["id"]: token["role"] for person in people for token in person["devices"]}
+        return tokens
 
     async def _revoke_token(self):
         grant = self._choose([grant for grant in self._model.list_grants() if grant.id])

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from cuesta.cluster.tasks import wait_until
+from cuesta.schema.people import TokenRequest
 from cuesta.storage.gateways.links import GatewayContact, write_gateway_contacts
 from cuesta.storage.people.tokens import NewToken, save_token
 from cuesta.storage.ranches.event_log import NewEvent, append_events
@@ -171,6 +172,11 @@ async def test_the_command_revokes_a_device_with_any_saved_login(server, ranch, 
     ]:
         await run_command(f"devices accept '{link.strip()}'")
     await run_command(f"devices revoke {phone['id']} --ranch {other_ranch.id}")
+    assert await get_roles(server, phone["token"]) == {other_ranch.id: "viewer"}
+    assert "revoked in these ranches" in await run_command(f"devices list --ranch {ranch.id}")
+    invitation = await other_ranch.admin.people.create_invitation(TokenRequest(person_id=first["person_id"]))
+    await run_command(f"devices accept '{server.url}/console/#invitation={invitation.code}' --other-person")
+    await run_command(f"devices revoke {phone['id']} --ranch {ranch.id}")
     assert await get_roles(server, phone["token"]) == {}
     for selected in (ranch, other_ranch):
         await run_command(f"herds list --ranch {selected.id}")

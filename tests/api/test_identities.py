@@ -1,14 +1,11 @@
 """A person has one id and several devices across ranches, and no name decides who someone is."""
 
-import json
-
 import pytest
 
 from cuesta.cli.common.logins import load_logins
 from cuesta.client.api import CuestaClient
 from cuesta.schema.people import RoleRequest, TokenRequest
 from tests.api.test_devices import add_device, get_roles, join_both
-from tests.reproductions.support.violations import IS_CONTROL, ViolationError, mark_open_bug
 from tests.support.api import (
     ADMIN_TOKEN,
     accept_code,
@@ -23,8 +20,8 @@ from tests.support.resources import TOMORROW, WEBHOOK_URL
 SAME_PERSON = "&confirm_same_person=true"
 
 
-async def list_devices(server, token):
-    return (await server.send_request("GET", "/v1/identity/devices", token=token)).json["items"]
+async def list_devices(server, token, query=""):
+    return (await server.send_request("GET", f"/v1/identity/devices{query}", token=token)).json["items"]
 
 
 async def revoke_device(server, token, device_id, query=""):
@@ -76,9 +73,9 @@ async def test_two_people_with_one_name_and_role_stay_apart(server, ranch):
     assert await get_roles(server, second["token"]) == {ranch.id: "farmer"}
 
 
-@pytest.mark.parametrize(("name", "role"), [("Eva", "owner"), ("Éva", "viewer")])
+@pytest.mark.parametrize(("name", "role"), [("Eva", "owner"), ("éva", "viewer"), (None, "viewer")])
 @pytest.mark.parametrize("is_revoked_by_owner", [False, True])
-async def test_a_new_phone_ends_the_lost_one_in_a_ranch_that_it_lacks(
+async def test_a_revocation_reaches_another_ranch_when_the_new_device_joins_it(
     server, ranch, other_ranch, name, role, is_revoked_by_owner
 ):
     first, lost = await join_both(server, ranch, other_ranch)
@@ -86,22 +83,82 @@ async def test_a_new_phone_ends_the_lost_one_in_a_ranch_that_it_lacks(
     phone = (await join_as_member(server, ranch, first["person_id"]))["token"]
     if is_revoked_by_owner:
         await ranch.admin.revoke_token(first["id"])
+    await revoke_device(server, phone, first["id"])
+    assert await get_roles(server, lost["token"]) == {other_ranch.id: "viewer"}
+    [eva] = await list_members(other_ranch)
+    assert eva.devices[0].revoked_elsewhere_at
+    assert (await anext(other_ranch.admin.people.list_access_log())).action == "revoked_elsewhere"
     finder = await add_device(server, lost["token"], "Finder")
-    devices = await list_devices(server, phone)
-    assert [device["has_other_ranches"] for device in devices if not device["is_current"]] == [True, True]
-    [device_id] = [device["id"] for device in devices if device["device_name"] == "Phone"]
-    preview = await revoke_device(server, phone, device_id, "?dry_run=true")
-    assert "unlisted_ranches_ended" in get_warnings(preview)
-    assert other_ranch.id not in preview.text + json.dumps(devices)
-    await revoke_device(server, phone, device_id)
-    assert await get_roles(server, lost["token"]) == await get_roles(server, finder) == {}
-    assert [person.devices for person in await list_members(other_ranch)] == [[]]
 
-    code = (await other_ranch.admin.create_invitation(name, role)).code
+    request = TokenRequest(name=name, role=role) if name else TokenRequest(person_id=eva.id)
+    code = (await other_ranch.admin.people.create_invitation(request)).code
     joined = await accept_code(server, code, phone, query=SAME_PERSON)
+    assert await get_roles(server, lost["token"]) == await get_roles(server, finder) == {}
     assert await get_roles(server, joined["token"]) == {ranch.id: "farmer", other_ranch.id: role}
     assert joined["person_id"] == first["person_id"]
     assert await has_notifications(other_ranch)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="An owner who poses as the person sends the same requests."
+)
+async def test_a_revocation_reaches_a_ranch_that_the_new_device_lacks(server, ranch, other_ranch):
+    first, phone = await join_both(server, ranch, other_ranch)
+    replacement = (await join_as_member(server, ranch, first["person_id"]))["token"]
+    await revoke_device(server, replacement, first["id"])
+    assert await get_roles(server, phone["token"]) == {}
+
+
+async def test_an_owner_who_poses_as_a_person_ends_no_access_to_another_ranch(server, ranch, other_ranch):
+    first, phone = await join_both(server, ranch, other_ranch)
+    phone = await join_by_invitation(server, None, "observer", phone["token"])
+    impostor = (await join_as_member(server, ranch, first["person_id"]))["token"]
+    assert (await revoke_device(server, impostor, first["id"])).status == 204
+    code = (await other_ranch.admin.create_invitation("Neighbour", "viewer")).code
+    impostor = (await accept_code(server, code, impostor, query=SAME_PERSON))["token"]
+    assert (await revoke_device(server, impostor, first["id"])).status == 204
+    await join_both(server, ranch, other_ranch)
+    await join_as_member(server, other_ranch, first["person_id"])
+    assert await get_roles(server, phone["token"]) == {other_ranch.id: "viewer"}
+    assert (await server.send_request("GET", "/v1/identity", token=phone["token"])).json["role"] == "observer"
+
+
+async def test_an_owner_who_poses_as_a_person_sees_nothing_of_another_ranch(server, ranch, other_ranch):
+    observations = []
+    for has_other_ranch in (False, True):
+        first = await join_by_invitation(server, ranch, "farmer")
+        if has_other_ranch:
+            phone = await join_by_invitation(server, other_ranch, "owner", first["token"])
+        impostor = (await join_as_member(server, ranch, first["person_id"]))["token"]
+        warnings = get_warnings(await revoke_device(server, impostor, first["id"], "?dry_run=true"))
+        status = (await revoke_device(server, impostor, first["id"])).status
+        if has_other_ranch:
+            await add_device(server, phone["token"], "Office")
+        assert len(await list_devices(server, impostor)) == 1
+        devices = await list_devices(server, impostor, "?include_revoked=true")
+        fields = ("device_name", "status", "ranch_names", "revoked_elsewhere_at")
+        observations.append((warnings, status, [[device[key] for key in fields] for device in devices]))
+    names = [(await ranch.admin.get_ranch()).name]
+    expected_devices = [["New phone", "active", names, None], ["Phone", "revoked", names, None]]
+    assert observations == [({"ranches_ended": names, "revocation_requested": []}, 204, expected_devices)] * 2
+
+
+async def test_an_owner_who_poses_as_a_person_takes_no_signed_out_membership(server, ranch, other_ranch):
+    first, phone = await join_both(server, ranch, other_ranch)
+    await server.send_request("POST", "/v1/identity/sign-out", token=phone["token"])
+    impostor = (await join_as_member(server, ranch, first["person_id"]))["token"]
+    code = (await other_ranch.admin.create_invitation("Neighbour", "farmer")).code
+    await accept_code(server, code, impostor, query=SAME_PERSON)
+    assert [(person.role, person.devices) for person in await list_members(other_ranch)] == [("viewer", [])]
+
+
+async def test_a_completed_revocation_does_not_end_a_readmitted_device(server, ranch, other_ranch):
+    first, lost = await join_both(server, ranch, other_ranch)
+    phone = (await join_as_member(server, ranch, first["person_id"]))["token"]
+    await revoke_device(server, phone, first["id"])
+    found = await join_as_member(server, ranch, first["person_id"], lost["token"])
+    await join_as_member(server, ranch, first["person_id"], phone)
+    assert await get_roles(server, found["token"]) == {ranch.id: "farmer", other_ranch.id: "viewer"}
 
 
 async def test_an_owner_who_poses_as_a_person_gains_and_removes_no_membership(server, ranch, other_ranch):
@@ -116,16 +173,6 @@ async def test_an_owner_who_poses_as_a_person_gains_and_removes_no_membership(se
     assert await get_roles(server, office["token"]) == {other_ranch.id: "owner"}
     entry = await anext(other_ranch.admin.people.list_access_log())
     assert (entry.action, entry.details["author_token_id"]) == ("token_revoked", impostor["id"])
-
-
-@mark_open_bug()
-async def test_an_owner_who_poses_as_a_person_ends_no_device_in_another_ranch(server, ranch, other_ranch):
-    first, phone = await join_both(server, ranch, other_ranch)
-    impostor = await join_as_member(server, ranch, first["person_id"])
-    if not IS_CONTROL:
-        assert (await revoke_device(server, impostor["token"], first["id"])).status < 300
-    if other_ranch.id not in await get_roles(server, phone["token"]):
-        raise ViolationError(f"a device that an owner of {ranch.id} added has ended access to another ranch")
 
 
 async def test_an_owners_revocation_is_told_to_the_other_ranch_and_to_the_person(server, ranch, other_ranch):
@@ -196,7 +243,11 @@ async def test_a_dry_run_names_the_invitations_that_end_and_saves_nothing(server
         "POST", f"{path}/invitations", {"name": "Vet"}, token=phone["token"]
     )
     preview = await revoke_device(server, laptop, phone["id"], "?dry_run=true")
-    assert get_warnings(preview) == {"invitations_ended": ["Vet"]}
+    assert get_warnings(preview) == {
+        "ranches_ended": [(await ranch.admin.get_ranch()).name],
+        "revocation_requested": [],
+        "invitations_ended": ["Vet"],
+    }
     assert {token["id"] for token in preview.json["ended_tokens"]} == {phone["id"], invitation.json["id"]}
     assert await get_roles(server, phone["token"]) == {ranch.id: "owner"}
 

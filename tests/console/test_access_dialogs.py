@@ -65,16 +65,28 @@ def lost_phone(screen, empty_ranch, second_ranch):
     return phone
 
 
-def test_a_new_phone_revokes_the_lost_one_in_all_its_ranches(screen, empty_ranch, second_ranch, lost_phone):
+def test_a_new_phone_revokes_the_lost_one_and_its_other_ranch_is_told(
+    screen, empty_ranch, second_ranch, lost_phone
+):
     phone = screen.accept_invitation(empty_ranch, "Pixel", person_id=lost_phone["person_id"])
     screen.open_route(phone["token"], f"ranches/{empty_ranch.id}/devices")
-    screen.expect_text("Other ranches")
+    screen.expect_text("This device")
     screen.check_layout("own-devices")
     screen.click_button("Revoke", "Nokia")
     screen.expect_text("These open invitations also stop working: {names}.", names="Luis")
+    screen.expect_text("Its access ends at once in: {names}.", names="La Loma")
+    screen.expect_text(
+        "If it has another ranch or a staff role, it keeps that until an owner or manager there revokes it, "
+        "or invites this device under your name. They are told at once."
+    )
     screen.check_layout("revoke-own-device")
     confirm_dialog(screen.page, screen.translate("Revoke"))
-    assert [person["devices"] for person in second_ranch.list_items("people")] == [[]]
+    [dora] = second_ranch.list_items("people")
+    assert [bool(device["revoked_elsewhere_at"]) for device in dora["devices"]] == [True]
+    screen.expect_text(
+        "Revoked in the ranches of this device. If it had others, ask an owner there whether it has ended."
+    )
+    screen.check_layout("revoked-own-device")
 
     screen.page.goto(f"{empty_ranch.console_url}#/ranches/{empty_ranch.id}/more")
     screen.click_button("Sign out")
@@ -96,7 +108,7 @@ def test_the_other_ranch_is_told_of_an_owners_revocation(screen, empty_ranch, se
     screen.check_layout("revoke-device")
     confirm_dialog(screen.page, screen.translate("Revoke"))
     screen.open_route(second_ranch.create_token(role="owner")["token"], f"ranches/{second_ranch.id}")
-    banner = screen.translate("Another ranch revoked a device of {subject}", subject="Dora")
+    banner = screen.translate("A device of {subject} was revoked in another ranch", subject="Dora")
     screen.page.get_by_role("link", name=banner).click()
     expect(screen.page.locator(".card .notice")).to_be_visible()
     screen.check_layout("revoked-elsewhere")

@@ -3,8 +3,8 @@
 Steps (docs/farmer/people.md, "Use a second device"): Eva's only phone has ranches A and B. She loses it.
 The owner of A adds a device for her, and on that device she revokes the phone under My devices.
 
-Expected: the phone gets 401 in B. The owner of A, by the owner's own routes, must not end Eva's access to B
-(SEC3).
+Expected: the phone gets 401 in B, or else the dry run warns, the phone stays in the list and B is told. It
+gets 401 once B has invited the new device. The owner of A must not end Eva's access to B (SEC3).
 Bug: 204, the phone leaves the list, and it reads and edits B.
 CONTROL=1: the owner of B also invites the new device, which then has both ranches.
 """
@@ -38,14 +38,19 @@ def find_violations(cluster):
         new_token = accept_invitation(cluster, invite_member(ranch_b, "Eva"), "new-phone", new_token)
 
     def list_lost_phones():
-        devices = call_api(cluster, new_token, "GET", "/v1/identity/devices")["items"]
+        devices = call_api(cluster, new_token, "GET", "/v1/identity/devices?include_revoked=true")["items"]
         return [device for device in devices if device["device_name"] == "lost-phone"]
 
-    status, response, _ = send_request(
-        cluster.url, new_token, "DELETE", f"/v1/identity/devices/{list_lost_phones()[0]['id']}"
-    )
+    path = f"/v1/identity/devices/{list_lost_phones()[0]['id']}"
+    warnings = call_api(cluster, new_token, "DELETE", f"{path}?dry_run=true")["warnings"]
+    status, response, _ = send_request(cluster.url, new_token, "DELETE", path)
     assert 200 <= status < 500, f"DELETE of the device: status {status}: {response}"
-    if get_read_status(ranch_b, phone_token) == 200:
+    is_disclosed = (
+        "revocation_requested" in [warning["code"] for warning in warnings]
+        and list_lost_phones()
+        and ranch_b.call_api("GET", "/access-log")["items"][0]["action"] == "revoked_elsewhere"
+    )
+    if not is_disclosed and get_read_status(ranch_b, phone_token) == 200:
         edit_status = ranch_b.send_request(
             "POST", "/edits", {"herd_id": "cows", "geometry": build_paddock(0)}, token=phone_token
         )[0]
@@ -54,6 +59,10 @@ def find_violations(cluster):
             "but in ranch B 200 for a read "
             f"and {edit_status} for an edit"
         )
+
+    accept_invitation(cluster, create_invitation(ranch_b, "Eva"), "new-phone", new_token)
+    if get_read_status(ranch_b, phone_token) == 200:
+        yield "the revoked phone still reads ranch B after B has invited the new device"
 
     other_token = sign_in_to_ranches(cluster, [ranch_a, ranch_b], "Luis", "phone")
     person = next(each for each in ranch_a.call_api("GET", "/people")["items"] if each["name"] == "Luis")

@@ -7,7 +7,8 @@ from cuesta.storage.maintenance.upgrade import migrate
 from cuesta.storage.notifications import outbox
 from cuesta.storage.notifications.destinations import list_destinations
 from cuesta.storage.people.devices import list_devices
-from cuesta.storage.people.tokens import find_tokens, list_tokens
+from cuesta.storage.people.invitations import accept_invitation
+from cuesta.storage.people.tokens import NewToken, find_tokens, list_tokens, save_token
 from tests.support.api import open_database
 from tests.support.storage import FLEET_KEY
 
@@ -85,12 +86,17 @@ async def test_upgrade_merges_only_people_with_the_same_name_and_devices(databas
         assert north.device_id == south.device_id
 
 
-async def test_upgrade_completes_a_pending_revocation_and_keeps_the_membership(database_url):
+async def test_upgrade_keeps_a_pending_revocation_until_its_device_is_admitted(database_url):
     async with open_database(database_url) as database:
         await create_release_0_4(database)
         await migrate(database)
+        [lost] = await find_tokens(database, b"lost")
+        assert (lost.status, bool(lost.revoked_elsewhere_at)) == ("active", True)
+        invitation = NewToken("south", "Eva", "owner", None, b"code", membership_id=lost.membership_id)
+        await save_token(database, invitation, is_invitation=True)
+        await accept_invitation(database, b"code", b"renewed", None, b"new", "same_person")
         records = [record for record in await list_tokens(database, "south") if record.name in ("Eva", "Vet")]
-        assert sorted(record.status for record in records) == ["revoked"] * 3 + ["signed_out"]
+        assert sorted(record.status for record in records) == ["active"] + ["revoked"] * 3
         destinations = await list_destinations(database, "south", "", 9)
         assert [(record.person_name, record.has_access) for record in destinations] == [
             ("Dora", True),
@@ -112,4 +118,7 @@ async def test_restore_over_release_0_4_keeps_a_later_device_and_its_revocation(
         [device] = await list_devices(database, b"later")
         assert sorted(record.ranch_id for record in device) == ["north", "south"]
         assert (await list_destinations(database, "south", "", 1))[0].has_access
-        assert {record.status for record in await find_tokens(database, b"lost")} == {"revoked"}
+        assert {record.status for record in await find_tokens(database, b"dora")} == {"revoked"}
+        assert await database.fetch(
+            "SELECT token_hash FROM tokens WHERE revocation_requested_by <> '{}'"
+        ) == [(b"lost",)]

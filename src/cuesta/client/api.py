@@ -76,8 +76,8 @@ class CuestaClient:
     async def get_identity(self) -> Identity:
         return await (self._root / "identity").get(Identity)
 
-    def list_own_devices(self) -> AsyncIterator[Device]:
-        return (self._root / "identity" / "devices").iterate(Page[Device])
+    def list_own_devices(self, *, include_revoked: bool = False) -> AsyncIterator[Device]:
+        return (self._root / "identity" / "devices").iterate(Page[Device], include_revoked=include_revoked)
 
     async def invite_own_device(self) -> Invitation:
         return await (self._root / "identity" / "invitations").write("POST", None, Invitation)

@@ -82,7 +82,7 @@ class Token(ResponseModel):
     invitation_expires_at: datetime | None
     revoked_at: datetime | None
     revoked_elsewhere_at: datetime | None = Field(
-        default=None, description="When another ranch revoked this device, which may therefore be lost."
+        default=None, description="When this device was revoked in another ranch, so it may be lost."
     )
 
 
@@ -148,13 +148,14 @@ class Device(ResponseModel):
 
     id: str
     device_name: str | None
-    status: Literal["active", "invited"]
+    status: Literal["active", "invited", "revoked"] = Field(
+        description="In the ranches of `ranch_names`. A `revoked` device can still have others."
+    )
     is_current: bool = Field(description="Whether it made this request.")
     created_at: datetime
     last_used_at: datetime | None
     ranch_names: list[str] = Field(description="Its ranches among the caller's.")
-    has_other_ranches: bool = Field(description="Whether it has a ranch or staff role that the caller lacks.")
-    revoked_elsewhere_at: datetime | None = Field(description="When one of its former ranches revoked it.")
+    revoked_elsewhere_at: datetime | None = Field(description="When it was revoked in another ranch.")
 
 
 class AccessLogEntry(ResponseModel):

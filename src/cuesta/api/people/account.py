@@ -38,6 +38,7 @@ secret_router = create_router("people", prefix="", route_class=SecretRoute)
 _CurrentToken = Annotated[
     str | None, Header(alias="Current-Token", description="The token with which the device is signed in.")
 ]
+_IncludeRevoked = Annotated[bool, Query(description="Also list the devices that the person has revoked.")]
 _SamePerson = Annotated[
     bool, Query(description="The invitation is for the person of `Current-Token`, who keeps their ranches.")
 ]
@@ -52,9 +53,12 @@ async def get_identity(accesses: Accesses) -> Identity:
 
 
 @router.get("/devices")
-async def list_own_devices(context: Context, request: Request, own_tokens: OwnTokens) -> Page[Device]:
-    """List the caller's devices that have, or had, a ranch of this one, in one page."""
-    own_devices = await devices.list_devices(context.database, hash_token(read_bearer_token(request)))
+async def list_own_devices(
+    context: Context, request: Request, own_tokens: OwnTokens, include_revoked: _IncludeRevoked = False
+) -> Page[Device]:
+    """List the caller's devices in the ranches of this one, in one page."""
+    token_hash = hash_token(read_bearer_token(request))
+    own_devices = await devices.list_devices(context.database, token_hash, include_revoked=include_revoked)
     return Page(items=[_convert_device(records, own_tokens) for records in own_devices], next_cursor=None)
 
 
@@ -62,7 +66,11 @@ async def list_own_devices(context: Context, request: Request, own_tokens: OwnTo
 async def revoke_own_device(
     context: Context, request: Request, reply: Reply, token_id: ResourceId
 ) -> AccessChange | None:
-    """Revoke one of the caller's devices in all of its ranches, by its id or that of one of its tokens."""
+    """Revoke one of the caller's devices in the caller's ranches, by its id or that of one of its tokens.
+
+    It keeps any other ranch or staff role, whose owners or managers are told, until one of them revokes it
+    or admits the calling device as that person. `dry_run` names the ranches in which it ends.
+    """
     token_hash = hash_token(read_bearer_token(request))
     return reply.select_body(await devices.revoke_device(context.database, token_hash, token_id, reply.actor))
 
@@ -157,19 +165,17 @@ def _create_used_error() -> UnauthorizedError:
 
 
 def _convert_device(records: list[tokens.TokenRecord], own_tokens: list[tokens.TokenRecord]) -> Device:
-    """An owner can add a device for any member, so the response names no ranch that the caller lacks."""
     first = records[0]
-    own_ranch_ids = {record.ranch_id for record in own_tokens}
-    shared = [record for record in records if record.ranch_id in own_ranch_ids]
     return Device(
         id=first.device_id,
         device_name=records[-1].device_name or first.device_name,
-        status="active" if first.status == "active" else "invited",
+        status=first.status if first.status in ("active", "invited") else "revoked",
         is_current=first.device_id == own_tokens[0].device_id,
         created_at=first.created_at,
         last_used_at=max(filter(None, (record.last_used_at for record in records)), default=None),
-        ranch_names=[record.ranch_name for record in shared if record.ranch_name],
-        has_other_ranches=len(shared) < len(records),
+        ranch_names=list(
+            {record.ranch_id: record.ranch_name for record in records if record.ranch_name}.values()
+        ),
         revoked_elsewhere_at=max(
             filter(None, (record.revoked_elsewhere_at for record in records)), default=None
         ),

@@ -23,7 +23,14 @@ _WARNINGS: dict[ConsequenceCode, tuple[Severity, str]] = {
     "last_manager": ("danger", "no manager stays signed in, so only the administrator can manage the staff"),
     "other_ranches_remain": ("caution", "the access to these ranches continues: {}"),
     "staff_role_remains": ("caution", "the role in the staff continues"),
-    "unlisted_ranches_ended": ("caution", "the device also loses ranches that this one is not signed in to"),
+    "ranches_ended": ("caution", "the device's access ends at once in: {}"),
+    "staff_role_ended": ("caution", "the device's role in the staff ends at once"),
+    "revocation_requested": (
+        "caution",
+        "if the device has another ranch or a staff role, it keeps that until an owner or manager there "
+        "revokes it, or invites this device under your name; they are told at once",
+    ),
+    "unlisted_ranches_ended": ("caution", "the tokens and invitations that it created in other ranches end"),
     "devices_ended": ("caution", "the devices that were added from it end too: {}"),
     "invitations_ended": ("caution", "the open invitations for these people end too: {}"),
     "tokens_ended": ("caution", "the tokens that were created for these people or programs end too: {}"),

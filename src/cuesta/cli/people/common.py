@@ -66,6 +66,8 @@ _LOG_COLUMNS: Columns[AccessLogEntry] = {
 
 
 def describe_status(device: Token | Device) -> str:
+    if device.status == "revoked":
+        return "revoked in these ranches"
     return device.status + (", but revoked in another ranch" if device.revoked_elsewhere_at else "")
 
 

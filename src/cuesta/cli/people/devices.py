@@ -2,7 +2,6 @@
 
 import asyncio
 import socket
-from contextlib import suppress
 from functools import partial
 from http import HTTPStatus
 from typing import Annotated
@@ -28,7 +27,7 @@ _COLUMNS: Columns[Device] = {
     "Id": lambda device: device.id,
     "Device": lambda device: device.device_name,
     "Status": lambda device: "this device" if device.is_current else describe_status(device),
-    "Ranches": lambda device: ", ".join(device.ranch_names + ["others"] * device.has_other_ranches),
+    "Ranches": lambda device: ", ".join(device.ranch_names),
     "Added": lambda device: device.created_at,
     "Last used": lambda device: device.last_used_at,
 }
@@ -37,8 +36,8 @@ _COLUMNS: Columns[Device] = {
 @app.command("list")
 @api_command
 async def list_devices(session: Session) -> None:
-    """List your devices, with the last use of each."""
-    await session.print_items(session.client.list_own_devices(), _COLUMNS)
+    """List your devices in the ranches of this login. A revoked one can still have other ranches."""
+    await session.print_items(session.client.list_own_devices(include_revoked=True), _COLUMNS)
 
 
 @app.command("invite")
@@ -170,27 +169,29 @@ async def _may_have_access(login: Login) -> bool:
 @app.command("revoke")
 @api_command
 async def revoke_device(session: Session, device_id: str) -> None:
-    """Revoke one of your devices in all of its ranches."""
-    try:
-        warnings = await apply_access_change(partial(session.client.revoke_own_device, device_id))
-    except ApiError as error:
-        if error.problem.code != "not_found" or not (login := await _find_owning_login(session, device_id)):
-            raise
-        async with CuestaClient(login.resolve_urls(), login.token) as client:
-            warnings = await apply_access_change(partial(client.revoke_own_device, device_id))
-    summary = f"Revoked device {device_id} in all of its ranches."
-    session.print_result({"revoked": device_id, "warnings": warnings}, summary)
-
-
-async def _find_owning_login(session: Session, device_id: str) -> Login | None:
-    """Return another saved login of this deployment that can revoke the device."""
+    """Revoke one of your devices in the ranches of your logins, and ask its other ranches to revoke it."""
+    warnings, refusal, is_revoked = [], None, False
     logins = load_logins()
-    for login in filter(session.login.shares_deployment, logins if session.login in logins else []):
+    others = [login for login in logins if login != session.login and session.login.shares_deployment(login)]
+    try:
+        warnings += await apply_access_change(partial(session.client.revoke_own_device, device_id))
+        is_revoked = True
+    except ApiError as error:
+        if error.problem.code != "not_found":
+            raise
+        refusal = error
+    for login in others if session.login in logins else []:
         async with CuestaClient(login.resolve_urls(), login.token) as client:
-            with suppress(ApiError):
-                await client.revoke_own_device(device_id, dry_run=True)
-                return login
-    return None
+            try:
+                warnings += await apply_access_change(partial(client.revoke_own_device, device_id))
+                is_revoked = True
+            except ApiError as error:
+                if error.problem.status not in (HTTPStatus.UNAUTHORIZED, HTTPStatus.NOT_FOUND):
+                    raise
+    if refusal and not is_revoked:
+        raise refusal
+    summary = f"Revoked device {device_id} in the ranches of your logins. Any other ranch of it is told."
+    session.print_result({"revoked": device_id, "warnings": warnings}, summary)
 
 
 @api_command

@@ -2,7 +2,7 @@
 ALTER TABLE tokens
     ADD membership_id uuid,
     ADD device_id uuid,
-    ADD revoked_elsewhere_at timestamptz;  -- When another ranch revoked this device.
+    ADD revoked_elsewhere_at timestamptz;  -- When this device was revoked in another ranch.
 UPDATE tokens SET membership_id = person_id, device_id = md5(coalesce(token_hash, invitation_hash))::uuid;
 ALTER TABLE tokens ALTER membership_id SET NOT NULL, ALTER device_id SET NOT NULL;
 -- The copy of a program's token had an `invitation_hash` without this column.
@@ -51,35 +51,14 @@ UPDATE tokens SET person_id = people.person_id FROM (
     ) AS memberships
 ) AS people WHERE tokens.membership_id = people.membership_id AND tokens.person_id <> people.person_id;
 
--- A device that its person has revoked in some ranches now ends in the others, with what it has created there.
--- The person stays a member of those ranches.
-WITH RECURSIVE exposed AS (
-    SELECT token_id, membership_id, true AS is_own FROM tokens WHERE revocation_requested_by IS NOT NULL
-    UNION
-    SELECT child.token_id, child.membership_id, is_own AND child.membership_id = exposed.membership_id
-    FROM tokens child JOIN exposed ON created_by = exposed.token_id
-    WHERE (invitation_hash IS NULL OR token_hash IS NULL OR child.membership_id = exposed.membership_id)
-        AND child.device_id NOT IN (
-            SELECT revoker.device_id FROM tokens lost
-            JOIN tokens revoker ON revoker.token_id = ANY (lost.revocation_requested_by)
-        )
-), ended AS (
-    SELECT t.*, bool_or(is_own) AND get_token_status(t) = 'active' AS was_signed_in
-    FROM tokens t JOIN exposed USING (token_id) WHERE revoked_at IS NULL OR is_suspended GROUP BY token_id
-), revoked AS (
-    UPDATE tokens SET revoked_at = coalesce(revoked_at, now()), is_suspended = false
-    WHERE token_id IN (SELECT token_id FROM ended)
-), kept_memberships AS (
-    INSERT INTO tokens (device_id, membership_id, person_id, ranch_id, name, role, expires_at)
-    SELECT DISTINCT ON (membership_id) gen_random_uuid(), membership_id, person_id, ranch_id, name, role, expires_at
-    FROM ended WHERE was_signed_in AND membership_id NOT IN (
-        SELECT membership_id FROM tokens
-        WHERE get_token_status(tokens) = 'active' AND token_id NOT IN (SELECT token_id FROM ended)
-    )
-    ORDER BY membership_id, expires_at DESC
+-- `revocation_requested_by` is now empty once the revocation has taken effect. The ranches in which one is
+-- still pending are told of it.
+UPDATE tokens SET revocation_requested_by = '{}'
+WHERE revocation_requested_by IS NOT NULL AND revoked_at IS NOT NULL AND NOT is_suspended;
+WITH pending AS (
+    UPDATE tokens SET revoked_elsewhere_at = now() WHERE revocation_requested_by <> '{}' RETURNING *
 )
 INSERT INTO access_log (ranch_id, author, action, subject, details)
-SELECT ranch_id, 'administrator', 'token_revoked', name,
+SELECT ranch_id, '', 'revoked_elsewhere', name,
     jsonb_build_object('token_id', token_id, 'role', role, 'device_name', device_name)
-FROM ended;
-ALTER TABLE tokens DROP revocation_requested_by;
+FROM pending;

@@ -13,6 +13,7 @@ from cuesta.storage.people.consequences import (
 from cuesta.storage.people.revocation import (
     IS_KNOWN_TO_CREATOR,
     list_exposed_token_ids,
+    report_to_other_ranches,
     revoke_tokens,
     revoke_with_descendants,
 )
@@ -43,7 +44,7 @@ async def revoke_token(
         exposed_ids = await list_exposed_token_ids(connection, [token_id], actor.token_id, all_ranches=True)
         own_ids = [exposed_id for exposed_id, is_own in exposed_ids.items() if is_own]
         consequences = await _end_access(connection, actor, selected, own_ids, all_ranches)
-        await _report_to_other_ranches(connection, own_ids)
+        await report_to_other_ranches(connection, own_ids)
         return consequences
 
 
@@ -119,11 +120,3 @@ async def _end_access(
         remaining = await fetch_tokens(connection, condition, related_ids, selected[0].ranch_id)
         add_scopes(consequences, remaining, "other_ranches_remain", "staff_role_remains")
     return consequences
-
-
-async def _report_to_other_ranches(connection: Connection, token_ids: list[str]) -> None:
-    """The entry names neither the revoking ranch nor its owner."""
-    condition = "token_id = ANY ($1) AND get_token_status(tokens) = 'active' AND revoked_elsewhere_at IS NULL"
-    records = await fetch_tokens(connection, condition, token_ids)
-    await connection.execute(f"UPDATE tokens SET revoked_elsewhere_at = now() WHERE {condition}", token_ids)
-    await log_token_changes(connection, None, "revoked_elsewhere", records, author="")

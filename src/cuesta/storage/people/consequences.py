@@ -12,6 +12,9 @@ from cuesta.storage.people.tokens import TokenRecord, fetch_tokens, lock_tokens
 ConsequenceCode = Literal[
     "last_owner",
     "last_manager",
+    "ranches_ended",
+    "staff_role_ended",
+    "revocation_requested",
     "devices_ended",
     "invitations_ended",
     "tokens_ended",

@@ -6,8 +6,9 @@ from typing import Literal, NamedTuple
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import ConflictError
 from cuesta.storage.people.access_changes import change_role
-from cuesta.storage.people.devices import end_sign_ins
+from cuesta.storage.people.devices import complete_revocations, end_sign_ins, is_same_name
 from cuesta.storage.people.tokens import (
+    IS_SIGNED_IN,
     TOKEN_COLUMNS,
     TokenRecord,
     end_signed_out_rows,
@@ -19,8 +20,6 @@ from cuesta.storage.people.tokens import (
 
 # Whether the invitation is for the person who is signed in on the device, or for another.
 Invitee = Literal["same_person", "other_person"]
-
-_IS_SIGNED_IN = "token_hash = $1 AND grants_access(tokens)"
 
 
 class InvitationState(NamedTuple):
@@ -75,7 +74,7 @@ async def _fetch_state(
 ) -> InvitationState:
     return InvitationState(
         await fetch_tokens(connection, "invitation_hash = $1", code_hash),
-        await fetch_tokens(connection, _IS_SIGNED_IN, current_token_hash),
+        await fetch_tokens(connection, IS_SIGNED_IN, current_token_hash),
     )
 
 
@@ -125,8 +124,11 @@ async def _activate_rows(
         device_name,
         (replaced or invited)[0].device_id,
     )
-    if current and await _is_for_new_person(connection, invited[0]):
-        await _join_person(connection, invited[0], current)
+    if current:
+        admitted = await fetch_tokens(connection, "token_id = ANY ($1)", invited_ids)
+        await complete_revocations(connection, admitted, current)
+        if await _is_for_new_person(connection, invited[0]):
+            await _join_person(connection, invited[0], current)
     accepted = await fetch_tokens(connection, "token_id = ANY ($1)", invited_ids)
     await end_signed_out_rows(connection, accepted)
     for record in accepted:
@@ -141,7 +143,8 @@ async def _join_person(connection: Connection, invited: TokenRecord, current: li
     """Give the invitation of a new person to the person who is signed in.
 
     If they are already a member, the membership continues with the invitation's role. It stays separate if
-    only their other devices hold it, because the owner of any of their ranches can have made this device.
+    only their other devices hold it, or if none does and it has another name, because the owner of any of
+    their ranches can have made this device.
     """
     held = next((record for record in current if record.ranch_id == invited.ranch_id), None)
     member = held or await fetch_member(connection, invited.ranch_id, current[0].person_id)
@@ -150,7 +153,10 @@ async def _join_person(connection: Connection, invited: TokenRecord, current: li
         await connection.execute(query, invited.id, current[0].person_id)
         return
     condition = "membership_id = $1 AND get_token_status(tokens) IN ('active', 'invited')"
-    if not held and await fetch_tokens(connection, condition, member.membership_id):
+    if not held and (
+        not is_same_name(member.name, invited.name)
+        or await fetch_tokens(connection, condition, member.membership_id)
+    ):
         return
     await connection.execute(
         "UPDATE tokens SET person_id = $2, membership_id = $3, name = $4 WHERE token_id = $1",

@@ -67,6 +67,15 @@ async def revoke_tokens(
     return [record for record in records if record.grants_access]
 
 
+async def report_to_other_ranches(connection: Connection, token_ids: Sequence[str]) -> None:
+    """Mark and log those of `token_ids` that are still valid. No entry names the revoking ranch or token."""
+    condition = """token_id = ANY ($1) AND get_token_status(tokens) IN ('active', 'invited')
+        AND revoked_elsewhere_at IS NULL"""
+    records = await fetch_tokens(connection, condition, token_ids)
+    await connection.execute(f"UPDATE tokens SET revoked_elsewhere_at = now() WHERE {condition}", token_ids)
+    await log_token_changes(connection, None, "revoked_elsewhere", records, author="")
+
+
 async def keep_memberships(connection: Connection, ended: Sequence[TokenRecord]) -> None:
     """Add a row without a secret for each membership whose last signed-in device is among `ended`."""
     await connection.execute(

@@ -23,6 +23,7 @@ TOKEN_COLUMNS = """token_id::text AS id, ranch_id,
     created_by::text, is_suspended, membership_id::text, device_id::text, revoked_elsewhere_at"""
 # This selects the tokens of the ranch $1, or those of the staff if $1 is NULL.
 IS_IN_RANCH = "coalesce(ranch_id, '') = coalesce($1, '')"
+IS_SIGNED_IN = "token_hash = $1 AND grants_access(tokens)"
 _IS_VALID_MEMBER = "membership_id = $1 AND grants_access(tokens)"
 
 

@@ -81,7 +81,7 @@ function createFailureBanner({ destinationPoller, buildLink }) {
 function createLostDeviceBanner({ memberPoller, buildLink }) {
   const isRecent = (device) => Date.now() - Date.parse(device.revoked_elsewhere_at) < LOST_DEVICE_BANNER_MS;
   const names = (memberPoller?.data ?? []).filter(({ devices }) => devices.some(isRecent)).map(({ name }) => name);
-  const text = translate("Another ranch revoked a device of {subject}", { subject: formatNames(names) });
+  const text = translate("A device of {subject} was revoked in another ranch", { subject: formatNames(names) });
   return names.length > 0 && createElement("a.banner", { href: buildLink("people") }, text);
 }
 

@@ -11,10 +11,14 @@ const WARNING_TEXTS = {
   last_manager: () => translate("No manager stays signed in. Only the administrator can then manage the staff."),
   other_ranches_remain: (names) => translate("The access to these ranches continues: {names}.", names),
   staff_role_remains: () => translate("The role in the staff continues."),
-  unlisted_ranches_ended: () =>
+  ranches_ended: (names) => translate("Its access ends at once in: {names}.", names),
+  staff_role_ended: () => translate("Its role in the staff ends at once."),
+  revocation_requested: () =>
     translate(
-      "It also loses ranches that this device lacks, and the invitations that it sent there end. You stay a member: ask an owner there to add a device for you.",
+      "If it has another ranch or a staff role, it keeps that until an owner or manager there revokes it, or invites this device under your name. They are told at once.",
     ),
+  unlisted_ranches_ended: () =>
+    translate("The tokens and invitations that it created in other ranches also stop working."),
   devices_ended: (names) => translate("The devices that were added from it also stop working: {names}.", names),
   invitations_ended: (names) => translate("These open invitations also stop working: {names}.", names),
   tokens_ended: (names) => translate("The tokens that they created also stop working: {names}.", names),

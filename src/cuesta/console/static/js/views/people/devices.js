@@ -2,6 +2,7 @@
 
 import {
   createButton,
+  createHint,
   createList,
   createPlaceholder,
   createRow,
@@ -20,9 +21,10 @@ export const POLL_INTERVAL_MS = 5_000;
 
 export function createDevicesView(context) {
   const { api } = context.session;
-  const poller = context.startPoller(() => api.listAll(["identity", "devices"]), POLL_INTERVAL_MS);
+  const loadDevices = () => api.listAll(["identity", "devices"], { include_revoked: true });
+  const poller = context.startPoller(loadDevices, POLL_INTERVAL_MS);
   const content = createStack();
-  const explanation = translate("It is signed out at once, in all of its ranches.");
+  const explanation = translate("You keep your roles and notifications.");
   const renderRow = (device) =>
     createDeviceRow(context, device, { path: ["identity", "devices", device.id], explanation });
   const update = () =>
@@ -40,6 +42,7 @@ export function createDevicesView(context) {
 export function createDeviceRow(context, device, revocation) {
   const formatTime = (timestamp) => ({ time: formatDateTime(timestamp, context.store.state.ranch ?? {}) });
   const isInvited = device.status === "invited";
+  const isRevoked = device.status === "revoked";
   const name = device.device_name ?? (isInvited ? translate("Invitation link") : translate("Unnamed device"));
 
   function describeUse() {
@@ -54,16 +57,22 @@ export function createDeviceRow(context, device, revocation) {
     title: name,
     details: [
       describeUse(),
-      joinDetails(...(device.ranch_names ?? []), device.has_other_ranches && translate("Other ranches")),
+      joinDetails(...(device.ranch_names ?? [])),
       translate("Added {time}", formatTime(device.created_at)),
       device.expires_at && translate("Access until {time}", formatTime(device.expires_at)),
     ],
-    trailing: !device.is_current && createButton(translate("Revoke"), revokeDevice),
+    trailing: !device.is_current && !isRevoked && createButton(translate("Revoke"), revokeDevice),
   });
+  if (isRevoked) {
+    const hint = translate(
+      "Revoked in the ranches of this device. If it had others, ask an owner there whether it has ended.",
+    );
+    return [row, createHint(hint)];
+  }
   const warning =
     device.revoked_elsewhere_at &&
     translate(
-      "Another ranch revoked this device ({time}). If it is lost, revoke it here too.",
+      "This device was revoked in another ranch ({time}), but still has access here. If it is lost, revoke it here too.",
       formatTime(device.revoked_elsewhere_at),
     );
   return [row, warning && createWarning(warning)];

@@ -70,7 +70,7 @@ function createPersonCard(context, group, person) {
   const isCurrent = (device) => ownAccesses.some((access) => access.token_id === device.id);
   const isSelf = person.devices.some(isCurrent);
   const explanation = translate(
-    "Its access here ends at once. If it has other ranches, it keeps them and their owners are told. {name} can end it everywhere under My devices.",
+    "Its access here ends at once. If it has other ranches, it keeps them and their owners are told. {name} can revoke it under My devices, on a device that has them.",
     person,
   );
   const rows = person.devices.map((device) =>
