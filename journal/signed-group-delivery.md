@@ -73,4 +73,4 @@ minutes. Without the pause while a fence waits, the last one takes 55.
 - **Regrouping is by unicast**, at about four members for each burst and gateway. The protocol allows one signed command for a whole group, which the backend does not send yet.
 - **Gateways without GPS time** still serve only unicast: 42 minutes with seed 18 of `benchmarks.hard_scenarios`.
 - **Crowded gateways** (seed 10) take 44 minutes, because an eighth of the collars have no group after two hours of set-ups.
-- **Weak links** (seed 6) take 57, mostly through lost frames, and the last collars had not confirmed when the run was cut at 150 minutes. This was not traced.
+- **Weak links** (seed 6) take 57, mostly through lost frames, and the last collar 153. By unicast the same workload takes 102, and its last collar 629.
