@@ -27,6 +27,24 @@ def test_search_ignores_spaces_case_and_accents(ranch, phone):
         expect(phone.locator(".row strong")).to_have_text([expected])
 
 
+def test_all_animals_that_an_earlier_fence_holds_can_be_listed(ranch, phone):
+    names = [f"Calf {index}" for index in range(102)]
+    for name in names:
+        ranch.add_collar(name, "calves")
+    ranch.move_herd("calves", "Home")
+    for name in names:
+        ranch.deliver_fences(name)
+    ranch.move_herd("calves", "River", handover=False)
+    ranch.deliver_fences(names[0])
+    ranch.sign_in(phone)
+    follow_link(phone, "Animals")
+    click_button(phone, "Old fence")
+    expect(phone.locator(".row strong")).to_have_count(100)
+    check_screen(phone, "old-fence")
+    click_button(phone, "Show more")
+    expect(phone.locator(".row strong")).to_have_count(101)
+
+
 def test_selected_animals_form_a_herd_that_is_renamed_and_merged(ranch, page):
     ranch.move_herd("cows", "Home")
     ranch.move_herd("bulls", "River")

@@ -1,14 +1,17 @@
-import { createCaption, createHint, createList, createRow, createRowValue } from "../../components.js";
+import { createButton, createCaption, createHint, createList, createRow, createRowValue } from "../../components.js";
 import { createElement } from "../../dom.js";
 import { formatAge, joinDetails } from "../../format.js";
 import { translate } from "../../i18n.js";
 import { describeCollar, describeContainment, getAnimalName } from "../../status.js";
 import { createSymbol, getAnimalSymbol } from "../../symbols.js";
 
-const MAX_ROW_COUNT = 100;
+export const PAGE_ROW_COUNT = 100;
 
-/** List collars, those that need attention first. With `selection`, which is { has, toggle }, rows are checkboxes. */
-export function createAnimalList({ store, buildLink }, collars, selection) {
+/**
+ * List `rowCount` collars, those that need attention first. With `selection`, which is { has, toggle }, rows are
+ * checkboxes. With `showMore`, a button follows if there are further collars.
+ */
+export function createAnimalList({ store, buildLink }, collars, { selection, rowCount = PAGE_ROW_COUNT, showMore } = {}) {
   function createAnimalRow(collar) {
     const leading = createSymbol(getAnimalSymbol(collar));
     const title = getAnimalName(collar);
@@ -36,9 +39,12 @@ export function createAnimalList({ store, buildLink }, collars, selection) {
   }
 
   const sorted = collars.toSorted((left, right) => right.needs_attention - left.needs_attention);
-  const count = collars.length - MAX_ROW_COUNT;
+  const count = collars.length - rowCount;
   return [
-    createList(sorted.slice(0, MAX_ROW_COUNT).map(createAnimalRow)),
-    count > 0 && createHint(translate("{count} more. Search under Animals to find them.", { count })),
+    createList(sorted.slice(0, rowCount).map(createAnimalRow)),
+    count > 0 &&
+      (showMore
+        ? createButton(translate("Show more"), showMore)
+        : createHint(translate("{count} more. Search under Animals to find them.", { count }))),
   ];
 }

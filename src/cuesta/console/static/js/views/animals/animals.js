@@ -18,7 +18,7 @@ import { translate } from "../../i18n.js";
 import { locateCollar } from "../../map/coordinates.js";
 import { getAnimalName } from "../../status.js";
 import { promptForHerd } from "./animal-actions.js";
-import { createAnimalList } from "./animal-list.js";
+import { createAnimalList, PAGE_ROW_COUNT } from "./animal-list.js";
 
 const MAX_HIGHLIGHT_COUNT = 300;
 const MAX_RETIRED_COUNT = 20;
@@ -27,6 +27,7 @@ const FILTERS = new Map([
   ["all", { label: translate("All"), matches: () => true }],
   ["find", { label: translate("To find"), matches: (collar) => collar.needs_attention }],
   ["waiting", { label: translate("Waiting"), matches: (collar) => !collar.has_due_fence }],
+  ["previous", { label: translate("Old fence"), matches: isHeldByEarlierFence }],
   [
     "outside",
     {
@@ -35,6 +36,10 @@ const FILTERS = new Map([
     },
   ],
 ]);
+
+function isHeldByEarlierFence({ containment, handover, has_due_fence: hasDueFence }) {
+  return containment !== "escaped" && (handover !== "none" || (containment === "contained" && !hasDueFence));
+}
 
 export function createAnimalsView(context, filterName, herdId) {
   const { store, map } = context;
@@ -48,7 +53,8 @@ export function createAnimalsView(context, filterName, herdId) {
   );
   const content = createStack();
   let activeFilter = FILTERS.get(filterName) ?? FILTERS.get("all");
-  let selectedDevEuis = null; // This is a Set while the user selects.
+  let rowCount = PAGE_ROW_COUNT;
+  let selectedDevEuis = null; // A Set while the user selects.
   const selection = { has: (collar) => selectedDevEuis.has(collar.dev_eui), toggle: toggleAnimal };
 
   async function loadRetiredAnimals() {
@@ -75,6 +81,11 @@ export function createAnimalsView(context, filterName, herdId) {
 
   function selectFilter(filter) {
     activeFilter = filter;
+    update();
+  }
+
+  function showMore() {
+    rowCount *= 2;
     update();
   }
 
@@ -116,7 +127,7 @@ export function createAnimalsView(context, filterName, herdId) {
         context.canEdit && createSelectionButton(collars),
       ),
       collars.length
-        ? createAnimalList(context, collars, selectedDevEuis && selection)
+        ? createAnimalList(context, collars, { selection: selectedDevEuis && selection, rowCount, showMore })
         : !retired.length && createNoMatchNotice(context, searchInput.value.trim()),
       retired.length > 0 && createRetiredSection(context, retired),
       selectedDevEuis
