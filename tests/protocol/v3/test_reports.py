@@ -20,6 +20,7 @@ from cuesta.protocol.v3.report_codec import (
     seal_report,
 )
 from cuesta.protocol.v3.reporter import MIN_WHOLE_REPORT_LIMIT_BYTES
+from tests.protocol.strategies import SEEDED
 from tests.support.protocol_3 import (
     INSIDE,
     OUTSIDE,
@@ -197,6 +198,7 @@ def test_refresh_repeats_the_battery_and_changed_cue_count():
     assert read_report(collar).stimuli.pulse_count == 1
 
 
+@SEEDED
 @given(st.integers(-HALF_TURN, HALF_TURN - 1), st.integers(-MAX_LATITUDE, MAX_LATITUDE))
 def test_position_field_is_completed_from_its_area_and_never_wrongly(longitude, latitude):
     position = longitude, latitude
@@ -229,6 +231,7 @@ def test_largest_whole_report_fits_its_limit():
     assert authenticate_report(payload, KEY, DEV_EUI) == report
 
 
+@SEEDED
 @given(st.binary(max_size=60))
 def test_arbitrary_payload_is_never_authentic(payload):
     with suppress(DecodeError):

@@ -51,6 +51,7 @@ def get_round_step(collar):
     return round((collar.plan_burst(start_ms + 27_000).uplink_at_ms - start_ms) / 30_000)
 
 
+@SEEDED
 @given(st.binary(min_size=1, max_size=384), st.permutations(range(16)))
 def test_any_k_fragments_give_the_message(message, indices):
     blocks = dict(enumerate(split_message(message, 48)))
@@ -246,6 +247,7 @@ def test_no_frame_counter_repeats_under_one_key_or_exceeds_16_bits():
     assert len({group.derive_session_keys(period) for period in {period for period, _ in pairs}}) >= 3
 
 
+@SEEDED
 @given(st.lists(st.binary(min_size=1, max_size=60), max_size=20))
 def test_arbitrary_payloads_change_nothing(payloads):
     collar = create_member()
