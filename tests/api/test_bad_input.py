@@ -130,6 +130,7 @@ async def test_an_unavailable_store_gives_503_with_retry_after():
         ("POST", "/release?dryrun"),
         ("DELETE", "/paddocks/a?expected_changes"),
         ("GET", "/events?since"),
+        ("GET", "/events?ranch_id"),
         ("GET", "/collars/ES-101?at"),
     ],
 )

@@ -5,7 +5,7 @@ from contextlib import AbstractAsyncContextManager, nullcontext
 from typing import Any
 from urllib.parse import quote, unquote
 
-from fastapi import APIRouter, Request, Response
+from fastapi import APIRouter, Request, Response, params
 from fastapi.dependencies.utils import get_flat_params
 from fastapi.routing import APIRoute
 from pydantic_core import from_json
@@ -75,7 +75,11 @@ class GuardedRoute(APIRoute):
 
     def get_route_handler(self) -> Callable[[Request], Coroutine[Any, Any, Response]]:
         handle_request = super().get_route_handler()
-        parameter_names = {field.alias for field in get_flat_params(self.dependant)}
+        parameter_names = {
+            field.alias
+            for field in get_flat_params(self.dependant)
+            if not isinstance(field.field_info, params.Path | params.Header)
+        }
         if isinstance(self.response_model, type) and issubclass(self.response_model, Page):
             parameter_names.add("limit")  # Clients page through all lists alike, also those of one page.
         has_body = bool(self.body_field) or "requestBody" in (self.openapi_extra or {})
