@@ -20,6 +20,7 @@ each named after its symptom.
 ## Group delivery
 
 - [Delivering signed group messages](signed-group-delivery.md)
+- [Where the time goes with signed groups](dawn-with-signed-groups.md)
 - [Does a stolen collar cost only time?](stolen-collars.md)
 - [One frame for a group of collars](group-delivery.md)
 - [One stolen collar could give its group a fence](group-key-forgery.md)
@@ -150,3 +151,4 @@ each named after its symptom.
 
 - [The figures of release 0.1.0](figures-of-release-0.1.md)
 - [Figures of release 0.2.0](figures-of-release-0.2.md)
+- [Figures of release 0.3.0](figures-of-release-0.3.md)

@@ -8,7 +8,7 @@ and 30 s for each fragment.
 
 Unless stated, figures are p99 in minutes from one in-process run per seed, with `collar.group_fraction=1` and `warmup_s=7200`, on
 a tenth of `dawn`, a third of `storm` (seeds 1 and 2) and three fifths of `field`. `python -m benchmarks.sweep` varies the constants.
-[Performance](../docs/performance.md) has the figures of the real cluster.
+[The figures of release 0.3.0](figures-of-release-0.3.md) are from the real cluster.
 
 ## The protocol
 

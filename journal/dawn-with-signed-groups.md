@@ -1,0 +1,91 @@
+# Where the time goes with signed groups
+
+## Problem
+
+Signed groups were [tuned in process, on reduced fleets](signed-group-delivery.md). Do their targets hold at full size on a real cluster, with new seeds?
+
+Commit 332b43d4 ran `cuesta simulate --workers=4` with default settings, `collar.group_fraction=1` and `warmup_s=7200`, in turns with release 0.4.2
+(e216e44c), on an otherwise idle machine of 32 AMD EPYC cores. Times are simulated seconds from the farmer's first attempt.
+
+## Dawn
+
+Seed 802 on The Things Stack has 29,992 assignments, of which 29,914 received a group fragment. The p99 is 415 s, or 1.43 times the limit of 290 s.
+The limit is the simulator's [lower bound](../docs/reference/scenarios.md#the-lower-bound): a member gets a fragment after every uplink at no cost to a
+gateway, but waits for its next report and needs its acknowledgement to be heard.
+
+| Phase ends | 50% | 90% | 99% | Last | What a collar waits for | Share at 90% |
+|---|---|---|---|---|---|---|
+| Edit saved | 0 | 0 | 1 | 1 | The API and the database | 0% |
+| First report | 146 | 268 | 293 | 298 | Its own idle interval of 300 s | 72% |
+| First fragment | 156 | 280 | 304 | 587 | The group's window after the burst | 3% |
+| Fence complete | 228 | 353 | 393 | 680 | Further rounds of 30 s | 20% |
+| Confirmed | 250 | 374 | 415 | 717 | Its next report, with the receipt | 6% |
+
+The shares are differences between the phases' 90th percentiles, and no sums for single collars. The tail from 90% to the last is 343 s.
+
+Collars mostly wait for their own timers. Gateways are mostly idle: in the busiest interval, the mean one sent 0.6 frames a minute, the 90th percentile
+2.0, and the busiest its limit of 6. Gateways heard 99.5% of the uplinks.
+
+The last collars got their first fragment a whole idle interval late. The slowest 1% had these [main causes](../docs/reference/scenarios.md#causes-of-delay):
+
+| Run | Report interval only | Lost frame | No airtime | Lost receipt | Late webhook | No group |
+|---|---|---|---|---|---|---|
+| `dawn`, 802 | 133 | 113 | 32 | 9 | 10 | 3 |
+| `dawn` behind ChirpStack, 802 | 177 | 92 | 4 | 15 | 6 | 6 |
+| Release, 802 | 197 | 224 | 81 | 52 | 8 | 38 |
+| Release, 803 | 126 | 230 | 161 | 49 | 17 | 17 |
+| `field`, 802 | 0 | 53 | 1 | 0 | 0 | 0 |
+| `field`, 803 | 0 | 49 | 0 | 0 | 5 | 0 |
+| `storm`, 801 and 803 each | 0 | 38 | 0 | 22 | 0 | 0 |
+| `storm`, 802 | 0 | 42 | 0 | 18 | 0 | 0 |
+
+`dawn` is within twice its limit. What stands in the way is the idle interval, which a backend cannot shorten for an edit that it does not know yet, and then the rounds of a signed message.
+
+## Storm misses its target
+
+| Code | Seed | p50 | p99 | Last | Limit | Uplinks per confirmation | Downlinks per confirmation | mAh a day |
+|---|---|---|---|---|---|---|---|---|
+| 0.4.2 | 801 | 360 | 875 | 1,206 | 260 | 4.1 | 0.31 | 2.09 |
+| 0.4.2 | 803 | 369 | 900 | 1,315 | 260 | 4.4 | 0.34 | 2.11 |
+| Signed | 801 | 527 | **1,640** | 7,922 | 260 | 6.9 | 0.48 | 2.22 |
+| Signed | 802 | 509 | **1,463** | 13,009 | 265 | 6.7 | 0.48 | 2.15 |
+| Signed | 803 | 492 | **1,217** | 5,476 | 260 | 6.7 | 0.45 | 2.23 |
+
+On equal seeds the p99 is **1.87 and 1.35 times** that of 0.4.2, against a target of 1.2. The last collar takes 6.6 and 4.2 times as long.
+
+| Phase ends, seed 802 | 50% | 90% | 99% | Last |
+|---|---|---|---|---|
+| First report | 154 | 269 | 295 | 307 |
+| First fragment | 169 | 286 | 900 | 5,327 |
+| Fence complete | 274 | 406 | 1,082 | 5,658 |
+| Confirmed | 509 | 794 | 1,463 | 13,009 |
+
+The receipt is the largest cost: the median collar has its fence after 274 s, and is confirmed after 509. In the tail, a first fragment takes up to 89 minutes, and
+some collar waited at least two hours with a complete fence until it was confirmed. No cause was traced further. The next step is the uplinks of those collars.
+
+**Wrong guess.** The tuning runs gave 16.2 and 17.3 minutes, in process and on three of the six cells, and we expected that to hold. These runs do not separate
+the cluster from the size and the seeds.
+
+## Other comparisons
+
+| Claim | Measured | Weakness |
+|---|---|---|
+| `field` is within 20% of 0.4.2 | 474 and 454 s with seeds 802 and 803; 0.4.2 took 512 s with seed 801 | No equal seed |
+| Radio energy is at most 1.3 times unicast's | 0.237 mAh a day with seed 802; unicast of 0.4.2 used 0.198 with seed 801, so 1.20 | Another seed and commit |
+| Unicast `dawn` is no slower | 0.4.2 with seed 801: p50 594 s, p99 3,403 s, last 4,877 s, limit 2,985 s | The new code's run did not finish |
+
+## What failed
+
+The cases of a seed ran side by side, with a timeout. We expected five minutes of wall time for a full `dawn`. With five cases at once it took 449 to 477 s.
+
+| Code and seed | Cases at once | Timeout, s | Did not finish |
+|---|---|---|---|
+| 0.4.2, 801 | 4 | About 340 | `dawn` |
+| Signed, 801 | 7 | 560 | All but `storm`. The load average reached 71, and the host withheld 4 cores. `field` had one unconfirmed collar at minute 50. |
+| 0.4.2, 802 | | | Skipped for lack of time |
+| Signed, 802 | 5 | | None |
+| 0.4.2, 803 | 3 | About 150 | `dawn` and `field` |
+| Signed, 803 | 5 | About 490 | `dawn` in both dialects. On The Things Stack, the checker was already running. |
+
+A timeout can select the faster runs. So `dawn` still needs two more seeds in each dialect, and the release one. Unicast and `collar.stolen_count=50` have no figure on the
+cluster. Run at most four full-size cases on 32 cores, and allow them 15 minutes.
