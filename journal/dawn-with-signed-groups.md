@@ -5,7 +5,8 @@
 Signed groups were [tuned in process, on reduced fleets](signed-group-delivery.md). Do their targets hold at full size on a real cluster, with new seeds?
 
 Commit 332b43d4 ran `cuesta simulate --workers=4` with default settings, `collar.group_fraction=1` and `warmup_s=7200`, in turns with release 0.4.2
-(e216e44c), on an otherwise idle machine of 32 AMD EPYC cores. Times are simulated seconds from the farmer's first attempt.
+(e216e44c), on an otherwise idle machine of 32 AMD EPYC cores. A second measurement ran commit 52b0c3d7 in the same way; † marks its runs.
+Times are simulated seconds from the farmer's first attempt.
 
 ## Dawn
 
@@ -32,8 +33,10 @@ The last collars got their first fragment a whole idle interval late. The slowes
 |---|---|---|---|---|---|---|
 | `dawn`, 802 | 133 | 113 | 32 | 9 | 10 | 3 |
 | `dawn` behind ChirpStack, 802 | 177 | 92 | 4 | 15 | 6 | 6 |
+| Release, 801† | 224 | 231 | 94 | 32 | 18 | 1 |
 | Release, 802 | 197 | 224 | 81 | 52 | 8 | 38 |
 | Release, 803 | 126 | 230 | 161 | 49 | 17 | 17 |
+| `field`, 801† | 0 | 51 | 0 | 0 | 3 | 0 |
 | `field`, 802 | 0 | 53 | 1 | 0 | 0 | 0 |
 | `field`, 803 | 0 | 49 | 0 | 0 | 5 | 0 |
 | `storm`, 801 and 803 each | 0 | 38 | 0 | 22 | 0 | 0 |
@@ -70,9 +73,20 @@ the cluster from the size and the seeds.
 
 | Claim | Measured | Weakness |
 |---|---|---|
-| `field` is within 20% of 0.4.2 | 474 and 454 s with seeds 802 and 803; 0.4.2 took 512 s with seed 801 | No equal seed |
-| Radio energy is at most 1.3 times unicast's | 0.237 mAh a day with seed 802; unicast of 0.4.2 used 0.198 with seed 801, so 1.20 | Another seed and commit |
-| Unicast `dawn` is no slower | 0.4.2 with seed 801: p50 594 s, p99 3,403 s, last 4,877 s, limit 2,985 s | The new code's run did not finish |
+| `field` is within 20% of 0.4.2 | A p99 of 471 s† against 512 s with seed 801, so 0.92; 474 and 454 s with seeds 802 and 803 | Only one equal seed |
+| Radio energy is at most 1.3 times unicast's | 0.237 mAh a day against unicast's 0.198† with seed 802, so 1.2 | One seed, and two commits |
+| Unicast `dawn` is no slower | A p99 of 2,877 s† (47.95 minutes) against 47.8 minutes of 0.4.2 with seed 701, so 0.3% higher | One run of each, so the noise is unknown. With seed 801, only 0.4.2 finished (3,403 s). |
+
+## Fifty stolen collars
+
+| `dawn`, seed 802 | p50 | p99 | Last | p99 of whole herds | Downlinks per confirmation | mAh a day |
+|---|---|---|---|---|---|---|
+| Signed groups with 50 stolen collars† | 252 | 866 | 3,740 | 2,065 | 0.39 | 0.247 |
+| Unicast without stolen collars† | 576 | 2,798 | 4,709 | 4,153 | 2.14 | 0.198 |
+
+`forged_fragment_count` was 77,977, and the checker found no violation. The attack doubles the fleet's p99 of 415 s. Forged frames were the main cause
+for 281 of the 300 slowest collars, missing airtime for 11 and lost frames for 8. These totals do not show that each attacked herd confirms no later
+than by unicast. Only [the runs in process](stolen-collars.md) compare single herds.
 
 ## What failed
 
@@ -86,6 +100,10 @@ The cases of a seed ran side by side, with a timeout. We expected five minutes o
 | Signed, 802 | 5 | | None |
 | 0.4.2, 803 | 3 | About 150 | `dawn` and `field` |
 | Signed, 803 | 5 | About 490 | `dawn` in both dialects. On The Things Stack, the checker was already running. |
+| Signed†, `dawn` in both dialects with 801 and 803 | 4 | 640 | All four, with 92% to 99% of the collars confirmed. The load average was near 30, and the host withheld 2 cores. |
+| Signed†, stolen collars, release and unicast 701 | 3 | 640 | None; they took 385 to 436 s |
+| Signed†, `field` and unicast 802 | 2 | 640 | None; they took 427 and 444 s |
 
-A timeout can select the faster runs. So `dawn` still needs two more seeds in each dialect, and the release one. Unicast and `collar.stolen_count=50` have no figure on the
-cluster. Run at most four full-size cases on 32 cores, and allow them 15 minutes.
+A timeout can select the faster runs. So `dawn` still needs two more seeds in each dialect. Seeds 801 and 803 have now timed out twice,
+and these runs do not show whether the machine's load or the seeds are the cause. We guessed that four cases at once would fit into 640 s, which was wrong.
+Run at most three full-size cases on 32 cores, and allow them 15 minutes.
