@@ -74,6 +74,7 @@ each named after its symptom.
 ## Nodes, ingress and overload
 
 - [A control plane that does not grow with the cluster](control-plane.md)
+- [Three million collars on separate machines](three-million-collars.md)
 - [Where the backend's time goes on one machine](where-the-time-goes.md)
 - [Ranch ownership and takeover](ranch-ownership.md)
 - [Placing cells on nodes](placement.md)
