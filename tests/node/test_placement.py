@@ -9,6 +9,7 @@ from cuesta.service.membership.peers import Peers
 from cuesta.service.membership.placement import Placement
 
 ADDRESSES = [f"10.0.0.{index}:8000" for index in range(8)]
+SHARED_HOST_ADDRESSES = [f"10.0.0.{index // 3}:{8000 + index}" for index in range(9)]
 
 
 def draw_loads(seed, ranch_count, pending_ratio=0):
@@ -71,6 +72,29 @@ def test_a_failure_moves_only_the_ranches_of_that_node_to_their_standbys():
         assert owner == expected_owner != standby
 
 
+def count_holder_hosts(placement, live_addresses):
+    return {
+        len({address.split(":")[0] for address in placement.find_nodes(ranch_id, live_addresses)})
+        for ranch_id in placement.cells
+    }
+
+
+@pytest.mark.parametrize("failed_count", [0, 1, 3])
+def test_a_standby_is_on_another_host_than_its_owner(failed_count):
+    placement = create_placement(draw_loads(1, 140), SHARED_HOST_ADDRESSES)
+    assert count_holder_hosts(placement, SHARED_HOST_ADDRESSES[failed_count:]) == {2}
+
+
+def test_a_move_within_a_host_is_followed_by_a_standby_on_another_host():
+    loads = draw_loads(1, 140)
+    addresses = SHARED_HOST_ADDRESSES
+    moved, _ = balance_placement(create_placement(loads, addresses), loads, addresses)
+    assert count_holder_hosts(moved, addresses) == {1, 2}
+    placement = Placement(2, place_ranches(moved, loads, {}, addresses))
+    assert count_holder_hosts(placement, addresses) == {2}
+    assert all(placement.find_owner(key, addresses) == moved.find_owner(key, addresses) for key in loads)
+
+
 def test_a_cell_stays_together_when_both_of_its_nodes_fail():
     ranch_ids = list(draw_loads(1, 12))
     cell_ids = dict.fromkeys(ranch_ids, ranch_ids[0])
@@ -92,15 +116,16 @@ def test_added_nodes_are_filled_concurrently_and_no_other_cell_moves():
     assert compute_peak_ratio(placement, loads, ADDRESSES) < 1.1
 
 
+@pytest.mark.parametrize("addresses", [ADDRESSES, SHARED_HOST_ADDRESSES], ids=["own hosts", "shared hosts"])
 @pytest.mark.parametrize("live_count", [1, 2, 5, 8])
-def test_the_shortcuts_agree_with_the_full_ranking(live_count):
-    placement = create_placement(draw_loads(1, 100), ADDRESSES)
-    live_addresses = ADDRESSES[:live_count]
+def test_the_shortcuts_agree_with_the_full_ranking(live_count, addresses):
+    placement = create_placement(draw_loads(1, 100), addresses)
+    live_addresses = addresses[:live_count]
     for ranch_id in draw_loads(1, 130):
         expected = placement.find_nodes(ranch_id, live_addresses)
         assert placement.find_owner(ranch_id, live_addresses) == expected[0]
         holders = {
-            address for address in ADDRESSES if placement.is_held_by(ranch_id, address, live_addresses)
+            address for address in addresses if placement.is_held_by(ranch_id, address, live_addresses)
         }
         assert holders == set(expected)
 

@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from cuesta.service.membership.placement import CellPlacement, Placement
+from cuesta.service.membership.placement import CellPlacement, Placement, get_host, select_holders
 
 LOAD_TOLERANCE = 0.1  # The busiest node and the least busy one may differ by this fraction of the mean load.
 # The unit is webhooks per second. A smaller difference costs a node no noticeable time.
@@ -43,9 +43,11 @@ def place_ranches(
 ) -> dict[str, CellPlacement]:
     """Return the cell of each of `ranch_ids`. A new cell stays where it hashes to.
 
-    `cell_ids` has the ranches that share a gateway. A cell's id is that of one of its ranches.
+    `cell_ids` has the ranches that share a gateway. A cell's id is that of one of its ranches. A standby on
+    its owner's host, as after a move within that host, is replaced if `addresses` has another host.
     """
     cells = dict(placement.cells)
+    has_several_hosts = len(set(map(get_host, addresses))) > 1
     for ranch_id in ranch_ids:
         cell_id = cell_ids.get(ranch_id, ranch_id)
         known = cells.get(cell_id)
@@ -53,6 +55,9 @@ def place_ranches(
             known = cells[cell_id] = CellPlacement(cell_id, tuple(placement.find_nodes(cell_id, addresses)))
         elif known.cell_id != cell_id:
             known = cells[cell_id] = CellPlacement(cell_id, known.addresses)
+        owner, *standbys = known.addresses
+        if has_several_hosts and get_host(owner) in map(get_host, standbys):
+            known = cells[cell_id] = CellPlacement(cell_id, tuple(select_holders(cell_id, owner, addresses)))
         cells[ranch_id] = known
     return {ranch_id: cells[ranch_id] for ranch_id in ranch_ids}
 

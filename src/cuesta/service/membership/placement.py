@@ -3,7 +3,6 @@
 from collections.abc import Collection
 from functools import partial
 from hashlib import blake2b
-from itertools import islice
 
 from msgspec import Struct
 
@@ -30,11 +29,10 @@ class Placement(Struct, frozen=True):
     def find_nodes(self, ranch_id: str, live_addresses: Collection[str]) -> list[str]:
         """Return the ranch's acting owner and standby. Other live nodes replace those that are not live."""
         cell_id, addresses = self._get_live_entry(ranch_id, live_addresses)
-        if len(addresses) < COPY_COUNT:
-            addresses += [
-                address for address in rank_nodes(cell_id, live_addresses) if address not in addresses
-            ]
-        return addresses[:COPY_COUNT]
+        if len(addresses) == COPY_COUNT:
+            return addresses
+        owners = addresses or rank_nodes(cell_id, live_addresses)[:1]
+        return select_holders(cell_id, owners[0], live_addresses) if owners else []
 
     def find_owner(self, ranch_id: str, live_addresses: Collection[str]) -> str:
         """Return the first of `find_nodes`, without ranking the nodes for a missing standby."""
@@ -44,16 +42,15 @@ class Placement(Struct, frozen=True):
     def is_held_by(self, ranch_id: str, address: str, live_addresses: Collection[str]) -> bool:
         """Return whether `address` is in `find_nodes`. A few ranks usually decide that."""
         cell_id, addresses = self._get_live_entry(ranch_id, live_addresses)
-        missing_count = COPY_COUNT - len(addresses)
-        if address in addresses or not missing_count or address not in live_addresses:
+        if address in addresses or len(addresses) == COPY_COUNT or address not in live_addresses:
             return address in addresses
-        rank = _compute_rank(cell_id, address)
-        rivals = (
-            rival
-            for rival in live_addresses
-            if rival not in addresses and _compute_rank(cell_id, rival) < rank
+        if not addresses:
+            return address in self.find_nodes(ranch_id, live_addresses)
+        [owner] = addresses
+        rank = _compute_standby_rank(cell_id, owner, address)
+        return not any(
+            _compute_standby_rank(cell_id, owner, rival) < rank for rival in live_addresses if rival != owner
         )
-        return len(list(islice(rivals, missing_count))) < missing_count
 
     def list_addresses(self) -> set[str]:
         return {address for cell in self.cells.values() for address in cell.addresses}
@@ -83,6 +80,21 @@ class Placement(Struct, frozen=True):
 def rank_nodes(key: str, addresses: Collection[str]) -> list[str]:
     """Order `addresses` by rendezvous hashing, so that removing one does not reorder the others."""
     return sorted(addresses, key=partial(_compute_rank, key))
+
+
+def select_holders(cell_id: str, owner: str, addresses: Collection[str]) -> list[str]:
+    """Return `owner` and its standby, which is on another host if `addresses` has one."""
+    candidates = (address for address in addresses if address != owner)
+    standby = min(candidates, key=partial(_compute_standby_rank, cell_id, owner), default=None)
+    return [owner, standby] if standby else [owner]
+
+
+def get_host(address: str) -> str:
+    return address.rpartition(":")[0]
+
+
+def _compute_standby_rank(cell_id: str, owner: str, address: str) -> tuple[bool, bytes]:
+    return get_host(address) == get_host(owner), _compute_rank(cell_id, address)
 
 
 def _compute_rank(key: str, address: str) -> bytes:
