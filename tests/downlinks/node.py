@@ -12,12 +12,14 @@ from cuesta.node.delivery.network_server import NetworkServer
 from cuesta.node.gateways.counter_reads import CounterReads
 from cuesta.node.gateways.leases import AirtimeLeases
 from cuesta.node.membership.ownership import Ownership
+from cuesta.node.networks.table import NetworkTable
 from cuesta.node.observability.metrics import Metrics
 from cuesta.node.ranches.registry import Ranches
 from cuesta.node.webhooks.ingestion import Ingestion, await_handling
 from cuesta.protocol.records import ClaimResult
 from cuesta.service.connections.messages import Hints
 from cuesta.service.http.asgi import HttpError
+from cuesta.service.networks import build_default_network
 from cuesta.service.runtime.clock import SystemClock
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.storage.errors import StoreUnavailableError
@@ -48,7 +50,8 @@ class Node:
         )
         database = None  # The store's functions are replaced.
         clock = SystemClock()
-        server = NetworkServer(settings, tasks, _METRICS)
+        networks = NetworkTable(build_default_network(settings), settings.fleet_key)
+        server = NetworkServer(networks, tasks, _METRICS)
         server.multicast = world.server
         self.ranches = ranches = Ranches(
             settings,
@@ -57,11 +60,12 @@ class Node:
             tasks,
             Hints(),
             lambda ranch: self.writers.start_removals(ranch),
+            networks=networks,
         )
         self.leases = AirtimeLeases(database, ranches, Ownership("node:1"), tasks, clock)
         first_contacts = SimpleNamespace(save_contact=self._save_first_contact)
         self.writers = QueueWriters(server, self.leases, first_contacts, clock, tasks, _METRICS)
-        self.counter_reads = CounterReads(world.settings, ranches, server, tasks, clock)
+        self.counter_reads = CounterReads(ranches, server, tasks, clock)
         self._ingestion = Ingestion(
             ranches,
             SimpleNamespace(start_commits=self._commit_receipts),

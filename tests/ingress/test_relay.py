@@ -63,7 +63,7 @@ async def cluster(monkeypatch):
     monkeypatch.setattr(
         OutboundConnection, "maintain_connection", lambda self: nodes[self.address].serve_connection(self)
     )
-    router = IngressRouter(ADDRESSES[:1], None, None, OutcomeCounts())
+    router = IngressRouter(ADDRESSES[:1], None, None, OutcomeCounts(), Mock(source_list=Mock(revision=0)))
     router.peers.set_addresses(ADDRESSES[:1])
 
     async def exchange_heartbeats():

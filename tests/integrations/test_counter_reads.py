@@ -8,22 +8,17 @@ from types import SimpleNamespace
 from cuesta.cluster.tasks import wait_until
 from cuesta.node.delivery.network_server import NetworkServer
 from cuesta.node.gateways.counter_reads import MAX_BATCH_SIZE, CounterReads
+from cuesta.node.networks.table import NetworkTable
 from cuesta.node.observability.metrics import Metrics
 from cuesta.reconciler.settings import DeliverySettings
+from cuesta.service.networks import Network
 from cuesta.service.runtime.clock import SystemClock
 from cuesta.service.runtime.tasks import BackgroundTasks
 from tests.support.network_servers import API_KEY
 
 
 async def test_ranches_of_one_server_share_one_batch_in_flight(chirpstack):
-    settings = SimpleNamespace(
-        delivery=DeliverySettings("chirpstack"),
-        network_server_url=chirpstack.url,
-        network_server_urls={},
-        network_server_key=API_KEY,
-        gateway_broker_url=None,
-        gateway_broker_urls={},
-    )
+    networks = NetworkTable(Network("default", DeliverySettings("chirpstack"), chirpstack.url, API_KEY), b"")
     dev_euis = [f"{index:016X}" for index in range(100)]
     read_dev_euis = []
 
@@ -34,8 +29,8 @@ async def test_ranches_of_one_server_share_one_batch_in_flight(chirpstack):
         return len(read_dev_euis) == len(dev_euis)
 
     tasks = BackgroundTasks()
-    async with aclosing(NetworkServer(settings, tasks, Metrics())) as server, aclosing(tasks):
-        reads = CounterReads(settings.delivery, None, server, tasks, SystemClock())
+    async with aclosing(NetworkServer(networks, tasks, Metrics())) as server, aclosing(tasks):
+        reads = CounterReads(None, server, tasks, SystemClock())
         for ranch_id, new_dev_euis in [("north", dev_euis[:50]), ("south", dev_euis[50:])]:
             downlinks = SimpleNamespace(
                 new_dev_euis=new_dev_euis,

@@ -48,7 +48,7 @@ async def forward_uplink(harness, collar, node):
     url = f"ws://{node.endpoint.address}{PEER_PATH}"
     async with connect(url, additional_headers=headers, proxy=None) as connection:
         greeting = decode_response(await connection.recv())
-        webhooks = [(collar.ranch_id, Priority.DURABLE, event)]
+        webhooks = [(collar.ranch_id, Priority.DURABLE, event, "")]
         await connection.send(encode_message(Request(webhooks, greeting.sent_at)))
         while True:
             response = decode_response(await connection.recv())

@@ -43,7 +43,8 @@ class Node:
         self.tasks = BackgroundTasks()
         self._messages = asyncio.Queue()
         server, clock = Mock(follow_gateway_log=self._follow_log), Mock(get_time=lambda _: NOW)
-        self.logs = followed_logs.FollowedLogs(SETTINGS, ranches, server, self.tasks, clock)
+        server.networks.get_gateway_settings = lambda _: SETTINGS
+        self.logs = followed_logs.FollowedLogs(ranches, server, self.tasks, clock)
 
     async def _follow_log(self, _ranch_id, _gateway_id):
         self.stream_counts["opened"] += 1

@@ -278,10 +278,10 @@ async def measure_and_send(process, now, hour, large_fragments=False, log=None, 
     server = Mock(
         fetch_gateway_hours=AsyncMock(return_value=[hour] if isinstance(hour, GatewayHour) else hour),
         fetch_gateway_log=AsyncMock(return_value=log),
-        has_broker=has_broker,
     )
     settings = DeliverySettings("chirpstack", large_fragments=large_fragments)
-    await measure_airtime(settings, process.database, ranches, server, Mock(get_time=lambda _: now))
+    server.networks.get_gateway_network = lambda _: Mock(delivery=settings, has_broker=has_broker)
+    await measure_airtime(process.database, ranches, server, Mock(get_time=lambda _: now))
     sent_count = 0
     for _ in range(20):
         await process.renew_lease(now + 1)

@@ -156,7 +156,7 @@ async def test_a_retired_collar_has_only_its_authentic_escapes_from_before_the_r
     invented_uplink = structs.replace(collar.build_uplink(OUTSIDE, 0, impostor), received_at=ranch.now - 9)
     late_reports = LateReports(ranch.database, FLEET_KEY, ranch, BackgroundTasks())
     for uplink in (*earlier_uplinks, invented_uplink, *collar.lose_reports(OUTSIDE), *earlier_uplinks):
-        await late_reports.record_event(uplink)
+        await late_reports.record_event(uplink, "default")
     [escape] = await collar.list_escapes()
     assert [escape.started_at, escape.ended_at] == [uplink.received_at for uplink in earlier_uplinks]
     assert len(await list_event_details(collar)) == 1

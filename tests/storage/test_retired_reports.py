@@ -31,7 +31,7 @@ async def deliver_late_uplinks(ranch, *uplinks, delay_s=60):
     tasks = BackgroundTasks()
     late_reports = LateReports(ranch.database, FLEET_KEY, ranch, tasks)
     for uplink in uplinks:
-        await late_reports.record_event(uplink)
+        await late_reports.record_event(uplink, "default")
     await tasks.aclose()
 
 

@@ -5,22 +5,25 @@ A wrong choice costs only time, because a node forwards what it does not own.
 
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import lru_cache
 
 from cuesta.ingress.relay import TakeoverRelay, relay_statuses
 from cuesta.service.connections.messages import Hints, NodeStatus
 from cuesta.service.connections.outbound import (
+    CallError,
     ConnectionSettings,
     OutboundConnection,
     build_unavailable_error,
 )
 from cuesta.service.http.asgi import HttpError
 from cuesta.service.membership.peers import Peers
-from cuesta.service.overload import HEARTBEAT_INTERVAL_S, TICK_INTERVAL_S
+from cuesta.service.overload import HEARTBEAT_INTERVAL_S, SILENCE_TIMEOUT_S, TICK_INTERVAL_S
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.service.webhooks.outcomes import OutcomeCounts
 from cuesta.service.webhooks.priorities import Classifier
 from cuesta.service.webhooks.queue import WebhookQueue
+from cuesta.service.webhooks.sources import SOURCES_PROCEDURE, SourceList, WebhookSources
 from cuesta.service.webhooks.webhook import Webhook
 
 MAX_SEND_COUNT = 2
@@ -45,7 +48,10 @@ class IngressRouter:
         settings: ConnectionSettings,
         classifier: Classifier,
         outcomes: OutcomeCounts,
+        sources: WebhookSources,
     ) -> None:
+        self._sources = sources
+        self._is_fetching_sources = False
         self.tasks = BackgroundTasks()
         self.peers = Peers(settings, self, outcomes, self.tasks)
         self._seed_addresses = seed_addresses
@@ -102,6 +108,17 @@ class IngressRouter:
         if connection.peer_addresses is not self._applied_addresses.get(connection.address):
             self._update_addresses()
         relay_statuses(connection, self.peers.connections)
+        if status.networks_revision > self._sources.source_list.revision and not self._is_fetching_sources:
+            self._is_fetching_sources = True
+            self.tasks.start(self._fetch_sources(connection))
+
+    async def _fetch_sources(self, connection: OutboundConnection) -> None:
+        try:
+            with suppress(CallError):  # The next status repeats the attempt.
+                source_list = await connection.call(SOURCES_PROCEDURE, None, SourceList, SILENCE_TIMEOUT_S)
+                self._sources.set_source_list(source_list)
+        finally:
+            self._is_fetching_sources = False
 
     def record_takeovers(self, address: str, ages_s: dict[str, float]) -> None:
         self._takeovers.record_takeovers(address, ages_s)

@@ -10,7 +10,8 @@ from cuesta.ingress.request_heads import HttpRequest
 from cuesta.ingress.router import IngressRouter
 from cuesta.service.connections.outbound import build_unavailable_error
 from cuesta.service.http.asgi import HttpError
-from cuesta.service.webhooks.endpoint import WEBHOOK_PREFIX, WebhookEndpoint
+from cuesta.service.webhooks.endpoint import WebhookEndpoint
+from cuesta.service.webhooks.sources import WEBHOOK_PREFIX
 
 
 class IngressRoutes:
@@ -23,10 +24,12 @@ class IngressRoutes:
         path = unquote(encoded_path.decode("latin-1"))
         if not path.startswith(WEBHOOK_PREFIX):
             self._answer_probe(path, connection)
-        elif error := self._endpoint.check_head(request.method, path, request.headers):
-            connection.respond(error)
+        elif isinstance(
+            source := self._endpoint.check_head(request.method, path, request.headers), HttpError
+        ):
+            connection.respond(source)
         else:
-            self._endpoint.submit_body(path, query, request.headers, request.body, connection.respond)
+            self._endpoint.submit_body(source, path, query, request.headers, request.body, connection.respond)
 
     def _answer_probe(self, path: str, connection: HttpConnection) -> None:
         if path == "/healthz":

@@ -29,6 +29,7 @@ from cuesta.service.settings import AcceptedTokens, validate_token
 from cuesta.service.webhooks.endpoint import WebhookEndpoint
 from cuesta.service.webhooks.outcomes import OutcomeCounts
 from cuesta.service.webhooks.priorities import Classifier
+from cuesta.service.webhooks.sources import WebhookSources
 
 # A request's objects are freed with its response, so collections during a burst would find nothing.
 _YOUNG_COLLECTION_THRESHOLD = 100_000
@@ -106,10 +107,9 @@ async def _serve_webhooks(settings: IngressSettings, classifier: Classifier, lis
     if parent := multiprocessing.parent_process():
         loop.add_reader(parent.sentinel, should_exit.set)
     outcomes = OutcomeCounts()
-    router = IngressRouter(settings.node_addresses, settings.connection, classifier, outcomes)
-    endpoint = WebhookEndpoint(
-        settings.dialect, settings.webhook_tokens, classifier, router.route_webhook, outcomes
-    )
+    sources = WebhookSources(settings.dialect, settings.webhook_tokens)
+    router = IngressRouter(settings.node_addresses, settings.connection, classifier, outcomes, sources)
+    endpoint = WebhookEndpoint(sources, classifier, router.route_webhook, outcomes)
     loop.add_signal_handler(signal.SIGHUP, _reload_tokens, settings, endpoint)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])
     router.start_connections()
@@ -127,6 +127,8 @@ def _reload_tokens(settings: IngressSettings, endpoint: WebhookEndpoint) -> None
     except (ClusterError, OSError, ValueError) as error:
         logger.error("tokens_not_reloaded", path=str(settings.token_path), reason=str(error))
     else:
-        endpoint.tokens = AcceptedTokens(token, variables.get("CUESTA_WEBHOOK_TOKEN_ALTERNATE"))
+        endpoint.sources.default_tokens = AcceptedTokens(
+            token, variables.get("CUESTA_WEBHOOK_TOKEN_ALTERNATE")
+        )
         settings.connection.token = token
         logger.info("tokens_reloaded")

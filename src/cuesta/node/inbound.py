@@ -19,6 +19,7 @@ from cuesta.service.http.asgi import HttpError
 from cuesta.service.overload import HEARTBEAT_INTERVAL_S, SILENCE_TIMEOUT_S
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.service.webhooks.outcomes import OutcomeCounts
+from cuesta.service.webhooks.sources import SOURCES_PROCEDURE
 from cuesta.service.webhooks.webhook import Webhook
 
 
@@ -48,9 +49,11 @@ class _Connection:
             return
         add_webhook = self._admission.add_webhook
         return_credit = self._return_credit
-        for number, (ranch_id, priority, event) in enumerate(request.webhooks, self._received_count):
+        for number, (ranch_id, priority, event, source) in enumerate(request.webhooks, self._received_count):
             respond = partial(self._answer_webhook, number)
-            add_webhook(Webhook(ranch_id, event, priority, respond, now, self.is_peer, return_credit))
+            add_webhook(
+                Webhook(ranch_id, event, priority, respond, now, self.is_peer, return_credit, 0, source)
+            )
         self._received_count += len(request.webhooks)
 
     def send_status(
@@ -185,7 +188,10 @@ class InboundConnections:
 
     async def _run_call(self, connection: _Connection, call: Call) -> None:
         try:
-            if not connection.is_peer and call.procedure != messages.PLACEMENT_PROCEDURE:
+            if not connection.is_peer and call.procedure not in (
+                messages.PLACEMENT_PROCEDURE,
+                SOURCES_PROCEDURE,
+            ):
                 raise PermissionError(f"{call.procedure} requires the node token")
             argument_type, function = self._procedures[call.procedure]
             result = function(msgspec.msgpack.decode(call.argument, type=argument_type))

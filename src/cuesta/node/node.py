@@ -29,6 +29,7 @@ from cuesta.node.membership import coordinator
 from cuesta.node.membership.cold_start import ColdStart
 from cuesta.node.membership.dependencies import DATABASE, PROBE_INTERVAL_S, Dependencies
 from cuesta.node.membership.ownership import Ownership
+from cuesta.node.networks.table import NetworkTable
 from cuesta.node.observability.gauges import StateCollector, WebhookCollector
 from cuesta.node.observability.metrics import Metrics
 from cuesta.node.observability.ranch_health import HEALTH_INTERVAL_S, RanchHealthMonitor
@@ -51,6 +52,7 @@ from cuesta.service.connections.outbound import (
 )
 from cuesta.service.logs import ThrottledWarning, logger
 from cuesta.service.membership.peers import Peers
+from cuesta.service.networks import build_default_network
 from cuesta.service.overload import (
     DELIVERY_POOL_SIZE,
     HEARTBEAT_INTERVAL_S,
@@ -65,6 +67,7 @@ from cuesta.service.settings import AcceptedTokens, NodeSettings
 from cuesta.service.webhooks.endpoint import WebhookEndpoint
 from cuesta.service.webhooks.outcomes import OutcomeCounts
 from cuesta.service.webhooks.priorities import Classifier
+from cuesta.service.webhooks.sources import SOURCES_PROCEDURE, WebhookSources
 from cuesta.service.webhooks.webhook import Webhook
 from cuesta.storage.connection.database import Database
 from cuesta.storage.connection.nodes import (
@@ -76,6 +79,7 @@ from cuesta.storage.connection.nodes import (
 from cuesta.storage.connection.replication import fetch_redundancy
 from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.maintenance.schema import list_migration_ids
+from cuesta.storage.networks.records import NETWORKS_CHANGE_ID
 from cuesta.storage.ranches.ranch_records import list_ranch_ids
 
 REGISTRATION_INTERVAL_S = 5.0
@@ -102,7 +106,8 @@ class Node:
         self._is_registered = self._is_draining = self._has_clock_fault = False
         self.database = database = Database(settings.database_url, DELIVERY_POOL_SIZE)
         self.tasks = tasks = BackgroundTasks(metrics.registry)
-        self.network_server = NetworkServer(settings, tasks, metrics)
+        self.networks = networks = NetworkTable(build_default_network(settings), settings.fleet_key)
+        self.network_server = NetworkServer(networks, tasks, metrics)
         self.dependencies = Dependencies(tasks)
         self._store_monitor = StoreMonitor(database, settings, metrics)
         self._ownership = ownership = Ownership(settings.node_address)
@@ -118,6 +123,7 @@ class Node:
             self._hints,
             self._handle_ranch_change,
             clock,
+            networks,
         )
         tls_context = settings.tls.create_client_context() if settings.tls else None
         peer_settings = ConnectionSettings(
@@ -149,7 +155,7 @@ class Node:
             database, settings.fleet_key, tasks, metrics, settings.batch_interval_s, self._contact_writes
         )
         self._leases = leases.AirtimeLeases(database, ranches, ownership, tasks, self.clock)
-        self._followed_logs = FollowedLogs(settings.delivery, ranches, self.network_server, tasks, self.clock)
+        self._followed_logs = FollowedLogs(ranches, self.network_server, tasks, self.clock)
         self._links = links.GatewayLinks(database, ranches, self._coordinator, self.clock)
         self.queue_writers: QueueWriters = QueueWriters(
             self.network_server,
@@ -167,7 +173,7 @@ class Node:
             receipts,
             self.queue_writers,
             self._group_runner,
-            CounterReads(settings.delivery, ranches, self.network_server, tasks, self.clock),
+            CounterReads(ranches, self.network_server, tasks, self.clock),
             self._loop_monitor,
             self.clock,
         )
@@ -184,14 +190,14 @@ class Node:
         )
         self.webhook_tokens = AcceptedTokens(settings.webhook_token, settings.webhook_token_alternate)
         self.webhook_endpoint = WebhookEndpoint(
-            Dialect(settings.delivery.network_server),
-            self.webhook_tokens,
+            WebhookSources(Dialect(settings.delivery.network_server), self.webhook_tokens),
             self._classifier,
             self._admission.add_webhook,
             outcomes,
         )
         self.list_held_ranch_ids = ownership.list_held
         database.add_change_listener(self.announce_change)
+        networks.listeners.append(self._announce_networks)
         self._add_procedures()
         self._health_monitor = RanchHealthMonitor(database, ranches, self.clock)
         metrics.registry.register(self._health_monitor)
@@ -209,6 +215,7 @@ class Node:
             _CONNECT_PROCEDURE, NodeAddress, lambda address: self.peers.add_address(address).connect_now()
         )
         add_procedure(_USED_RANCHES_PROCEDURE, float, self.ranches.list_recently_used)
+        add_procedure(SOURCES_PROCEDURE, None, lambda _: self.networks.source_list)
         add_procedure(STAMP_PROCEDURE, Stamp, self.load_balancers.is_stamp_verified)
         add_procedure(LOOKUP_PROCEDURE, list[str], self._directory.find_in_memory)
         add_procedure(RANCH_VIEW_PROCEDURE, RanchQuery, self.live_view.build_ranch_view)
@@ -231,6 +238,7 @@ class Node:
             reachable_dependencies=self.dependencies.list_reachable(),
             database_round_trip_s=self.dependencies.database_round_trip_s,
             has_database_clock_stepped=self.clock.has_database_clock_stepped(),
+            networks_revision=self.networks.source_list.revision,
         )
 
     def update_owners(self) -> None:
@@ -262,7 +270,21 @@ class Node:
         if request.takeover_ages_s:
             self.ranches.record_takeovers(request.takeover_ages_s)
         for ranch_id in request.changed_ranch_ids:
+            self._handle_notification(ranch_id)
+
+    def _handle_notification(self, ranch_id: str) -> None:
+        if ranch_id == NETWORKS_CHANGE_ID:
+            self.tasks.start(self._poll_networks())
+        else:
             self.ranches.handle_notification(ranch_id)
+
+    def _announce_networks(self, _network_ids: set[str]) -> None:
+        self.webhook_endpoint.sources.set_source_list(self.networks.source_list)
+        self._send_status()
+
+    async def _poll_networks(self) -> None:
+        with suppress(StoreUnavailableError):
+            await self.networks.poll_store(self.database)
 
     def _record_status(self, status: NodeStatus) -> None:
         if status.address != self.settings.node_address:  # An ingress can know this node by two addresses.
@@ -273,11 +295,14 @@ class Node:
 
     def announce_change(self, ranch_id: str) -> None:
         """Notify the holders of a ranch that this node or one of its workers has changed."""
-        holders = self._ownership.find_holders(ranch_id)
+        if ranch_id == NETWORKS_CHANGE_ID:
+            holders = [self.settings.node_address, *self.peers.connections]
+        else:
+            holders = self._ownership.find_holders(ranch_id)
         for address in self.peers.connections.keys() & holders:
             self.peers.connections[address].send_change(ranch_id)
         if self.settings.node_address in holders:
-            self.ranches.handle_notification(ranch_id)
+            self._handle_notification(ranch_id)
 
     def record_hints(self, hints: Hints) -> None:
         self._classifier.update_pending(hints.is_pending)
@@ -300,6 +325,7 @@ class Node:
                 await self._store_monitor.open_store()
                 await self.clock.measure_skew(self.database)
                 await self._exchange_registrations()
+                await self.networks.poll_store(self.database)
                 await self._coordinator.load_placement()
                 await self._load_ranches()
                 await self._leases.renew_reserve()
@@ -332,6 +358,7 @@ class Node:
             (self._send_heartbeats, HEARTBEAT_INTERVAL_S),
             (self._update_placement, coordinator.UPDATE_INTERVAL_S),
             (self._poll_store, POLL_INTERVAL_S),
+            (self._poll_networks, POLL_INTERVAL_S),
             (self._poll_escapes, ESCAPE_POLL_INTERVAL_S),
             (self._measure_clock_skew, MEASUREMENT_INTERVAL_S),
             (self._clock_corrections.rewind_ranches, clock_corrections.CHECK_INTERVAL_S),
@@ -361,7 +388,7 @@ class Node:
             _CONNECT_PROCEDURE, self.settings.node_address, object, SILENCE_TIMEOUT_S
         )
         logger.info("node_started", address=self.settings.node_address)
-        if not self.settings.network_server_url and not self.settings.network_server_urls:
+        if not any(each.url or each.ranch_urls for each in self.networks.by_id.values()):
             logger.warning("delivery_disabled", reason="CUESTA_NETWORK_SERVER_URL is not set")
 
     async def leave_cluster(self) -> None:
@@ -492,12 +519,10 @@ class Node:
         await check_foreign_versions(self.database, self.ranches, self.clock)
 
     async def _look_up_senders(self) -> None:
-        await senders.look_up_senders(self.settings.delivery, self.ranches, self.network_server)
+        await senders.look_up_senders(self.ranches, self.network_server)
 
     async def _measure_airtime(self) -> None:
-        await measurements.measure_airtime(
-            self.settings.delivery, self.database, self.ranches, self.network_server, self.clock
-        )
+        await measurements.measure_airtime(self.database, self.ranches, self.network_server, self.clock)
 
     async def _poll_standbys(self) -> None:
         redundancy = None

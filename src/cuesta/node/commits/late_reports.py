@@ -19,6 +19,7 @@ from cuesta.storage.connection.database import Database
 from cuesta.storage.delivery.claims import record_claims
 from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.escapes.late_reports import fetch_retirements, record_late_escapes
+from cuesta.storage.networks.records import list_serving_network_ids
 
 
 class LateReports:
@@ -28,30 +29,36 @@ class LateReports:
         self._clock = clock
         self._commits = Batcher(self._commit_batch, tasks, MIN_COMMIT_INTERVAL_S)
 
-    async def record_event(self, event: NetworkEvent) -> None:
-        """Make the report in `event` durable, if its device is a retired collar."""
+    async def record_event(self, event: NetworkEvent, network_id: str) -> None:
+        """Make the report in `event` durable, if its device is a retired collar of that network."""
         if not (isinstance(event, Uplink) and (report := peek_report(event))):
             return
         if not (_get_active_version(report) or list_receipts(report)):
             return
-        key = event.dev_eui, event.session_id, event.frame_counter, event.payload
-        if not await asyncio.shield(self._commits.submit(key, (event, report))):
+        key = network_id, event.dev_eui, event.session_id, event.frame_counter, event.payload
+        if not await asyncio.shield(self._commits.submit(key, (event, report, network_id))):
             raise build_store_error(f"the report of collar {event.dev_eui} is not saved")
 
-    async def _commit_batch(self, batch: list[tuple[Uplink, Report]]) -> Sequence[bool]:
+    async def _commit_batch(self, batch: list[tuple[Uplink, Report, str]]) -> Sequence[bool]:
         try:
             await self._write_batch(batch)
         except StoreUnavailableError:
             return ()
         return [True] * len(batch)
 
-    async def _write_batch(self, batch: list[tuple[Uplink, Report]]) -> None:
-        keys = [(uplink.dev_eui, _get_active_version(report)) for uplink, report in batch]
+    async def _write_batch(self, batch: list[tuple[Uplink, Report, str]]) -> None:
+        keys = [(uplink.dev_eui, _get_active_version(report)) for uplink, report, _ in batch]
         retirements = await fetch_retirements(self._database, set(keys), self._fleet_key)
+        if not retirements:
+            return
+        network_ids = await list_serving_network_ids(
+            self._database, {retirement.ranch_id for retirement in retirements.values()}
+        )
         claims: list[ReceiptClaim] = []
         reports: defaultdict[str, list[ContainmentReport]] = defaultdict(list)
-        for key, (uplink, _) in zip(keys, batch, strict=True):
-            if (retirement := retirements.get(key)) is None:
+        for key, (uplink, _, network_id) in zip(keys, batch, strict=True):
+            retirement = retirements.get(key)
+            if retirement is None or network_id not in network_ids.get(retirement.ranch_id, ()):
                 continue
             now = self._clock.get_time(retirement.ranch_id)
             report, entries = read_retired_uplink(retirement, Keyring(self._fleet_key), uplink, now)

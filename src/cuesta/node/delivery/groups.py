@@ -10,8 +10,8 @@ from typing import Any
 
 from cuesta.domain.clock import Clock, Timer
 from cuesta.integrations.errors import NetworkServerError
-from cuesta.integrations.multicast_client import MulticastClient
 from cuesta.node.delivery.downlinks import QueueWriters
+from cuesta.node.networks.clients import NetworkClients
 from cuesta.node.ranches.registry import LoadedRanch, Ranches
 from cuesta.protocol.group_records import Regrouping
 from cuesta.reconciler.groups.sessions import LEASE_DURATION_S, GroupSessions
@@ -34,7 +34,7 @@ class GroupRunner:
         database: Database,
         ranches: Ranches,
         queue_writers: QueueWriters,
-        multicast: MulticastClient,
+        multicast: NetworkClients,
         clock: Clock,
         tasks: BackgroundTasks,
     ) -> None:

@@ -4,7 +4,8 @@ from collections.abc import AsyncGenerator, Iterable
 from functools import partial
 from urllib.parse import urljoin, urlsplit
 
-from cuesta.integrations.dialect import Dialect
+from cuesta.domain.network_ids import DEFAULT_NETWORK_ID
+from cuesta.integrations.dialect import Dialect, validate_base_url
 from cuesta.integrations.errors import (
     NetworkServerError,
     NetworkServerUnavailableError,
@@ -12,21 +13,20 @@ from cuesta.integrations.errors import (
     RateLimitedError,
     ServiceRefusedError,
 )
-from cuesta.integrations.multicast_client import MulticastClient
 from cuesta.integrations.queue_client import QueueClient
+from cuesta.integrations.ranch_urls import RanchUrls
 from cuesta.integrations.reachability import ServerProbe
 from cuesta.lorawan.events import QueueUpdate
 from cuesta.lorawan.multicast import MulticastFrame
 from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour, GatewayLog
+from cuesta.node.networks.clients import NetworkClients
+from cuesta.node.networks.table import NetworkTable
 from cuesta.node.observability.metrics import Metrics
 from cuesta.reconciler.downlinks.machine import Signal
+from cuesta.reconciler.settings import DeliverySettings
 from cuesta.service.logs import ThrottledWarning
+from cuesta.service.networks import Network
 from cuesta.service.runtime.tasks import BackgroundTasks
-from cuesta.service.settings import NodeSettings
-
-# The timeout applies to each request. With the recommended RX1 delay, an enqueue that takes longer has missed
-# both receive windows.
-ENQUEUE_TIMEOUT_S = 5.5
 
 
 def _convert_error(error: NetworkServerError) -> Signal:
@@ -38,30 +38,19 @@ def _convert_error(error: NetworkServerError) -> Signal:
 
 
 class NetworkServer:
-    def __init__(self, settings: NodeSettings, tasks: BackgroundTasks, metrics: Metrics) -> None:
-        dialect = Dialect(settings.delivery.network_server)
-        key = settings.network_server_key
-        url, ranch_urls = settings.network_server_url, settings.network_server_urls
-        self.multicast = MulticastClient(
-            dialect,
-            url,
-            ranch_urls,
-            key,
-            ENQUEUE_TIMEOUT_S,
-            region=settings.delivery.region,
-            broker_url=settings.gateway_broker_url,
-            ranch_broker_urls=settings.gateway_broker_urls,
-            max_eirp_dbm=settings.delivery.max_eirp_dbm,
-        )
-        self._queues = QueueClient(dialect, url, ranch_urls, key, ENQUEUE_TIMEOUT_S)
+    def __init__(self, networks: NetworkTable, tasks: BackgroundTasks, metrics: Metrics) -> None:
+        self.networks = networks
+        self.multicast = self._clients = NetworkClients(networks, tasks)
+        default = networks.by_id[DEFAULT_NETWORK_ID]
+        dialect, key = Dialect(default.delivery.network_server), default.key
+        url, ranch_urls = default.url, default.ranch_urls
+        self._default_urls = RanchUrls(url, ranch_urls, validate_base_url)
         self.probes: dict[str, ServerProbe] = {}  # The key is a name that is the same on every node.
         self._probed_urls: set[str] = set()
         self._configured_ranch_ids = ranch_urls.keys()
         self._unprobed_ranch_ids = sorted(ranch_urls)
         self._has_host_per_ranch = "{" in urlsplit(url or "").netloc
         self._create_probe = partial(ServerProbe, dialect, key=key)
-        # Group frames go through the broker, without the server's knowledge.
-        self.has_broker = bool(settings.gateway_broker_url or settings.gateway_broker_urls)
         self._tasks = tasks
         self._enqueued_counter = metrics.queue_updates.labels("enqueued")
         self._removed_counter = metrics.queue_updates.labels("removed")
@@ -77,7 +66,7 @@ class NetworkServer:
         is_removal = request.payload is None
         try:
             if isinstance(request, QueueUpdate):
-                await self._queues.update_queue(ranch_id, request)
+                await self._clients.update_queue(ranch_id, request)
             else:
                 await self._send_group_frame(ranch_id, request)
         except NetworkServerError as error:
@@ -93,14 +82,24 @@ class NetworkServer:
             await self.multicast.send_frame(ranch_id, frame)
         self._sent_frame_counter.inc()
 
-    def get_url(self, ranch_id: str) -> str | None:
-        return self._queues.get_url(ranch_id)
+    def get_network(self, ranch_id: str) -> Network:
+        return self.networks.get_ranch_network(ranch_id)
+
+    def get_settings(self, ranch_id: str) -> DeliverySettings:
+        return self.get_network(ranch_id).delivery
+
+    def get_server_key(self, ranch_id: str) -> tuple[str, str | None]:
+        """Return a value that is equal for the ranches of one server."""
+        return self.get_network(ranch_id).network_id, self._get_queues(ranch_id).get_url(ranch_id)
+
+    def _get_queues(self, ranch_id: str) -> QueueClient:
+        return self._clients.get_queue_client(ranch_id)
 
     def add_probes(self, new_ranch_ids: Iterable[str]) -> None:
-        """Add one probe for each host. Nodes can reach a server by different addresses."""
+        """Add a probe for each host of the default network. Nodes can reach one by different addresses."""
         first_ranch_ids: dict[str, str] = {}
         for ranch_id in (*self._unprobed_ranch_ids, *new_ranch_ids):
-            if url := self.get_url(ranch_id):
+            if url := self._default_urls.get_url(ranch_id):
                 first_ranch_ids.setdefault(url, ranch_id)
         self._unprobed_ranch_ids = []
         for url, ranch_id in first_ranch_ids.items():
@@ -115,7 +114,7 @@ class NetworkServer:
     ) -> list[DownlinkCounters | NetworkServerError]:
         """Return the counters of a prefix of `dev_euis`, from the server of `ranch_id`."""
         try:
-            results = await self._queues.fetch_counters(ranch_id, dev_euis)
+            results = await self._get_queues(ranch_id).fetch_counters(ranch_id, dev_euis)
         except NetworkServerError as error:
             results = [error]
         for result in results:
@@ -125,17 +124,21 @@ class NetworkServer:
 
     async def fetch_frame_log(self, ranch_id: str, dev_eui: str) -> FrameLog:
         try:
-            return await self._queues.fetch_frame_log(ranch_id, dev_eui)
+            log = await self._get_queues(ranch_id).fetch_frame_log(ranch_id, dev_eui)
         except NetworkServerError as error:
             self._tasks.record_failure("fetch_frame_log", error, ranch_id=ranch_id)
             return FrameLog()
+        for frame in (*log.join_accepts, *log.answers):
+            frame.gateway_id = self.get_network(ranch_id).qualify_gateway_id(frame.gateway_id)
+        return log
 
     async def fetch_gateway_hours(
         self, ranch_id: str, gateway_id: str, start: float, end: float
     ) -> list[GatewayHour] | None:
         """Return None if the server is unavailable, and no hours if it refuses the request."""
         try:
-            return await self._queues.fetch_gateway_hours(ranch_id, gateway_id, start, end)
+            queues, local_id = self._clients.locate_gateway(gateway_id)
+            return await queues.fetch_gateway_hours(ranch_id, local_id, start, end)
         except NetworkServerError as error:
             self._tasks.record_failure("fetch_gateway_hours", error, ranch_id=ranch_id)
             return None if isinstance(error, NetworkServerUnavailableError | RateLimitedError) else []
@@ -143,24 +146,26 @@ class NetworkServer:
     async def fetch_gateway_log(self, ranch_id: str, gateway_id: str) -> GatewayLog | None:
         """Return None if the log cannot be read."""
         try:
-            return await self._queues.fetch_gateway_log(ranch_id, gateway_id)
+            queues, local_id = self._clients.locate_gateway(gateway_id)
+            return await queues.fetch_gateway_log(ranch_id, local_id)
         except NetworkServerError as error:
             self._tasks.record_failure("fetch_gateway_log", error, ranch_id=ranch_id)
             return None
 
     def follow_gateway_log(self, ranch_id: str, gateway_id: str) -> AsyncGenerator[GatewayLog, None]:
         """The generator raises NetworkServerError if the stream fails."""
-        return self._queues.follow_gateway_log(ranch_id, gateway_id)
+        queues, local_id = self._clients.locate_gateway(gateway_id)
+        return queues.follow_gateway_log(ranch_id, local_id)
 
     async def fetch_gateway_use(self, ranch_id: str, gateway_id: str, dev_eui: str) -> bool | None:
         """Return None if the server does not say, as for another tenant's gateway. That is no failure."""
         try:
-            return await self._queues.fetch_gateway_use(ranch_id, gateway_id, dev_eui)
+            queues, local_id = self._clients.locate_gateway(gateway_id)
+            return await queues.fetch_gateway_use(ranch_id, local_id, dev_eui)
         except NetworkServerError:
             return None
 
     async def aclose(self) -> None:
         for probe in self.probes.values():
             probe.close()
-        await self._queues.aclose()
-        await self.multicast.aclose()
+        await self._clients.aclose()

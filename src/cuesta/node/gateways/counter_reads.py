@@ -18,7 +18,7 @@ from cuesta.node.ranches.registry import Ranches
 from cuesta.node.runtime.batching import Batcher
 from cuesta.reconciler.airtime.devices import CounterRead
 from cuesta.reconciler.airtime.other_downlinks import OtherDownlinks
-from cuesta.reconciler.settings import DeliverySettings
+from cuesta.service.networks import Network
 from cuesta.service.runtime.tasks import BackgroundTasks
 
 # A server gets one batch at a time. By default, ChirpStack has 10 database connections for all of its work.
@@ -34,30 +34,30 @@ _CounterBatcher = Batcher[str, DownlinkCounters | NetworkServerError]
 class CounterReads:
     def __init__(
         self,
-        settings: DeliverySettings,
         ranches: Ranches,
         server: NetworkServer,
         tasks: BackgroundTasks,
         clock: Clock,
     ) -> None:
-        self._settings = settings
         self._ranches = ranches
         self._server = server
         self._tasks = tasks
         self._clock = clock
-        self._batchers: dict[str | None, _CounterBatcher] = {}  # The key is the server's URL.
+        self._batchers: dict[object, _CounterBatcher] = {}  # The key identifies the server.
         self._running: set[OtherDownlinks] = set()
         self._unknown_devices: dict[str, OtherDownlinks] = {}  # The key is the ranch in the webhook's URL.
 
-    def record_unknown_device(self, ranch_id: str, event: NetworkEvent) -> None:
+    def record_unknown_device(self, ranch_id: str, event: NetworkEvent, network: Network) -> None:
         """Account for a device that shares an application with collars, and is not registered."""
-        if not self._settings.must_enforce_duty_cycle:
+        settings = network.delivery
+        if not settings.must_enforce_duty_cycle:
             return
-        if ranch_id not in self._ranches.gateways:
-            ranch_id = ""
-        if ranch_id not in self._unknown_devices:
-            self._unknown_devices[ranch_id] = OtherDownlinks(self._settings, self._ranches.gateways[ranch_id])
-        downlinks = self._unknown_devices[ranch_id]
+        if ranch_id not in self._ranches.gateways or self._server.get_settings(ranch_id) is not settings:
+            ranch_id = network.prefix
+        downlinks = self._unknown_devices.get(ranch_id)
+        if downlinks is None or downlinks.settings is not settings:
+            downlinks = OtherDownlinks(settings, self._ranches.gateways[ranch_id])
+            self._unknown_devices[ranch_id] = downlinks
         now = self._clock.get_time(ranch_id)
         if isinstance(event, Uplink):
             downlinks.record_uplink(event, convert_timestamp(event.received_at, now))
@@ -76,8 +76,6 @@ class CounterReads:
 
     async def read_overdue_devices(self) -> None:
         """Charge the answers to uplinks whose webhooks have reached no node."""
-        if not self._settings.reads_downlink_counters:
-            return
         owners = [
             (each.ranch_id, each.reconciler.other_downlinks)
             for each in self._ranches.list_all()
@@ -87,7 +85,7 @@ class CounterReads:
             *(
                 self._read_overdue_device(ranch_id, downlinks, *device)
                 for ranch_id, downlinks in (*owners, *self._unknown_devices.items())
-                if downlinks
+                if downlinks and downlinks.settings.reads_downlink_counters
                 for device in downlinks.overdue.pop_due_devices(self._clock.get_time(ranch_id)).items()
             )
         )
@@ -139,10 +137,12 @@ class CounterReads:
             await asyncio.wait(log_reads)
 
     def _get_batcher(self, ranch_id: str) -> _CounterBatcher:
-        url = self._server.get_url(ranch_id)
-        if url not in self._batchers:
-            fetch_batch = partial(self._server.fetch_counters, ranch_id)
-            self._batchers[url] = Batcher(
+        key = self._server.get_server_key(ranch_id)
+        if key not in self._batchers:
+            fetch_batch = partial(
+                self._server.fetch_counters, self._server.get_network(ranch_id).prefix or ranch_id
+            )
+            self._batchers[key] = Batcher(
                 fetch_batch, self._tasks, min_interval_s=0.0, max_batch_size=MAX_BATCH_SIZE
             )
-        return self._batchers[url]
+        return self._batchers[key]

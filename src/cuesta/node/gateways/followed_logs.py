@@ -14,7 +14,6 @@ from cuesta.node.delivery.network_server import NetworkServer
 from cuesta.node.gateways.measurements import convert_log
 from cuesta.node.ranches.registry import Ranches
 from cuesta.reconciler.airtime.ledger import AirtimeAccount
-from cuesta.reconciler.settings import DeliverySettings
 from cuesta.service.runtime.tasks import BackgroundTasks
 
 _MAX_STREAM_COUNT = 100  # A server or a proxy allows at least this many on one connection.
@@ -26,13 +25,11 @@ _MIN_UPDATE_INTERVAL_S = 1.0
 class FollowedLogs:
     def __init__(
         self,
-        settings: DeliverySettings,
         ranches: Ranches,
         server: NetworkServer,
         tasks: BackgroundTasks,
         clock: Clock,
     ) -> None:
-        self._settings = settings
         self._ranches = ranches
         self._server = server
         self._tasks = tasks
@@ -84,6 +81,7 @@ class FollowedLogs:
             and assumptions.sum_unlogged_s(now) > 0
             and account.is_busy(now)
         ):
-            measurement = convert_log(self._settings, account.sub_band, log, [], False, read_at, read_at)
+            settings = self._server.networks.get_gateway_settings(account.gateway_id)
+            measurement = convert_log(settings, account.sub_band, log, [], False, read_at, read_at)
             if measurement.is_complete:
                 assumptions.record_log(measurement)

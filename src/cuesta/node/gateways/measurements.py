@@ -30,9 +30,7 @@ _MAX_LOG_LAG_S = 5.0  # This covers RX2, a frame that is logged at its end, and 
 _MAX_FRAME_AIRTIME_S = 2.8  # This is 51 bytes at SF12.
 
 
-async def measure_airtime(
-    settings: DeliverySettings, database: Database, ranches: Ranches, server: NetworkServer, clock: Clock
-) -> None:
+async def measure_airtime(database: Database, ranches: Ranches, server: NetworkServer, clock: Clock) -> None:
     due: dict[str, tuple[str, set[AirtimeAccount]]] = {}
     for ranch_id, gateways in ranches.gateways.items():
         for account in gateways.account_use_times:
@@ -40,12 +38,15 @@ async def measure_airtime(
                 due.setdefault(account.gateway_id, (ranch_id, set()))[1].add(account)
     if not due:
         return
-    fragment_bytes = (
-        MAX_DOWNLINK_BYTES if settings.large_fragments else await fetch_max_downlink_bytes(database)
-    ) + MAX_MAC_COMMAND_BYTES
+    max_announced_bytes = await fetch_max_downlink_bytes(database)
     slots = asyncio.Semaphore(_MAX_CONCURRENT_GATEWAY_COUNT)
 
     async def measure_gateway(gateway_id: str, ranch_id: str, accounts: set[AirtimeAccount]) -> None:
+        network = server.networks.get_gateway_network(gateway_id)
+        settings = network.delivery
+        fragment_bytes = (
+            MAX_DOWNLINK_BYTES if settings.large_fragments else max_announced_bytes
+        ) + MAX_MAC_COMMAND_BYTES
         async with slots:
             now = clock.get_time(ranch_id)
             hours = await server.fetch_gateway_hours(ranch_id, gateway_id, now - FRAME_CHARGE_DURATION_S, now)
@@ -60,7 +61,7 @@ async def measure_airtime(
             for account in accounts:
                 read_at = clock.get_time(ranch_id)
                 account.assumptions.record_log(
-                    convert_log(settings, account.sub_band, log, hours, server.has_broker, now, read_at)
+                    convert_log(settings, account.sub_band, log, hours, network.has_broker, now, read_at)
                 )
         for account in accounts:
             account.assumptions.measurements["statistics"] = _convert_statistics(

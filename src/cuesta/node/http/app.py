@@ -15,7 +15,7 @@ from cuesta.node.webhooks.pending import build_store_error
 from cuesta.service.connections.messages import INGRESS_PATH
 from cuesta.service.http.asgi import HttpError, send_problem
 from cuesta.service.settings import AcceptedTokens
-from cuesta.service.webhooks.endpoint import WEBHOOK_PREFIX
+from cuesta.service.webhooks.sources import WEBHOOK_PREFIX
 
 MAX_REROUTE_COUNT = 5  # A node that cannot serve has nginx try another, in turn. nginx allows 10 redirects.
 

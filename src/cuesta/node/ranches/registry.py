@@ -26,6 +26,7 @@ from cuesta.domain.clock import Clock
 from cuesta.domain.collar_keys import Keyring
 from cuesta.node.commits.contact_backlog import ContactBacklog
 from cuesta.node.membership.ownership import Ownership
+from cuesta.node.networks.table import NetworkTable
 from cuesta.node.runtime.ranch_slots import RanchSlots
 from cuesta.protocol.records import CollarRecord, Contact
 from cuesta.reconciler.airtime.gateways import GatewayTable, RanchGateways
@@ -33,6 +34,7 @@ from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.service.connections.messages import MAX_TAKEOVER_AGE_S, Hints
 from cuesta.service.logs import logger
 from cuesta.service.membership.placement import Placement
+from cuesta.service.networks import Network, build_default_network
 from cuesta.service.overload import CATCH_UP_TIMEOUT_S
 from cuesta.service.runtime.clock import SystemClock
 from cuesta.service.runtime.tasks import BackgroundTasks
@@ -54,6 +56,8 @@ UNOWNED_IDLE_TIMEOUT_S = 5.0
 class LoadedRanch:
     ranch_id: str
     reconciler: RanchReconciler
+    network: Network  # `reconciler` has the settings of this network.
+    previous_network: Network | None = None  # This one serves the collars that have not rejoined yet.
     # These records, by DevEUI, are loaded but not yet in the reconciler. A standby keeps them here, in a
     # third of the memory.
     unapplied_records: dict[str, CollarRecord] = field(default_factory=dict)
@@ -76,6 +80,10 @@ class LoadedRanch:
     # These contacts, by DevEUI, were written during the present load, which may not have read them.
     written_contacts: dict[str, Contact] = field(default_factory=dict)
     group_timer_at: float = inf  # This is the expiry of the timer that runs the ranch's group delivery.
+
+    @property
+    def network_ids(self) -> tuple[str, str | None]:
+        return self.network.network_id, self.previous_network.network_id if self.previous_network else None
 
     @property
     def needs_group_timer(self) -> bool:
@@ -123,7 +131,10 @@ class Ranches:
         hints: Hints,
         handle_change: Callable[[LoadedRanch], None],
         clock: Clock | None = None,
+        networks: NetworkTable | None = None,
     ) -> None:
+        self.networks = networks or NetworkTable(build_default_network(settings), settings.fleet_key)
+        self.networks.listeners.append(self._handle_network_changes)
         self.is_store_available = True
         # If this is true, a silent peer can be advancing the watermarks while this node cannot write.
         self.may_be_isolated = False
@@ -133,6 +144,7 @@ class Ranches:
         self.unwritten_contacts: dict[str, Contact] = {}
         self.contact_backlog = ContactBacklog()
         self.gateway_table = GatewayTable(settings.delivery, is_shared=True)
+        self.gateway_table.get_settings = self.networks.get_gateway_settings
         self.gateways: dict[str, RanchGateways] = defaultdict(lambda: RanchGateways(self.gateway_table))
         self._settings = settings
         self._database = database
@@ -309,15 +321,28 @@ class Ranches:
         owned = self.list_owned()
         self.owned_counts = len(owned), sum(ranch.reconciler.collar_count for ranch in owned)
 
-    def _create_reconciler(self, ranch_id: str) -> RanchReconciler:
-        return RanchReconciler(
-            self._settings.delivery, self.gateways[ranch_id], Keyring(self._settings.fleet_key)
+    def _handle_network_changes(self, network_ids: set[str]) -> None:
+        networks = self.networks.by_id
+        self.gateway_table.update_settings(
+            any(each.delivery.must_enforce_duty_cycle for each in networks.values())
         )
+        for ranch in self._ranches.values():
+            for network in filter(None, (ranch.network, ranch.previous_network)):
+                if network.network_id in network_ids and (
+                    network.network_id not in networks
+                    or networks[network.network_id].delivery is not network.delivery
+                ):
+                    ranch.invalidate()
+
+    def _create_reconciler(self, ranch_id: str, network: Network) -> RanchReconciler:
+        return RanchReconciler(network.delivery, self.gateways[ranch_id], Keyring(self._settings.fleet_key))
 
     def _get_or_add(self, ranch_id: str) -> LoadedRanch:
         ranch = self._ranches.get(ranch_id)
         if ranch is None:
-            ranch = self._ranches[ranch_id] = LoadedRanch(ranch_id, self._create_reconciler(ranch_id))
+            network = self.networks.get_ranch_network(ranch_id)
+            ranch = LoadedRanch(ranch_id, self._create_reconciler(ranch_id, network), network)
+            self._ranches[ranch_id] = ranch
             ranch.used_at = self._unloaded_use_times.pop(ranch_id, 0.0)
         return ranch
 
@@ -375,6 +400,13 @@ class Ranches:
         if not since_revision:
             ranch.reload_started_at = time.monotonic()
         changes = await load_ranch(self._database, ranch.ranch_id, self._settings.fleet_key, since_revision)
+        network_ids = changes.network_id, changes.previous_network_id
+        if not changes.is_complete and network_ids != ranch.network_ids:
+            ranch.invalidate()
+            ranch.is_load_requested = True
+            return
+        if not self.networks.by_id.keys() >= set(filter(None, network_ids)):
+            await self.networks.poll_store(self._database)
         records = {each.dev_eui: each async for batch in iterate_batches(changes.collars) for each in batch}
         self._store_changes(ranch, changes, records)
         await self._apply_all_records(ranch)
@@ -392,7 +424,10 @@ class Ranches:
             self.complete_load_count += 1
             self._apply_newer_orders(ranch, records)
             ranch.reconciler.downlinks.cancel_unwritten()
-            ranch.reconciler = self._create_reconciler(ranch.ranch_id)
+            ranch.network = self.networks.by_id[changes.network_id]
+            ranch.previous_network = self.networks.by_id.get(changes.previous_network_id or "")
+            self.networks.ranch_network_ids[ranch.ranch_id] = changes.network_id
+            ranch.reconciler = self._create_reconciler(ranch.ranch_id, ranch.network)
             ranch.unapplied_records = {}
             if ranch.is_active:
                 ranch.reconciler.owned_since = self._clock.get_time(ranch.ranch_id)

@@ -104,8 +104,10 @@ class WebhookRouter:
         event = webhook.event
         ranch_id = await self._directory.look_up(event.dev_eui)
         if ranch_id == NOT_REGISTERED:  # The owner gets here first, and its leases must reflect the airtime.
-            self._ingestion.counter_reads.record_unknown_device(webhook.ranch_id, event)
-            await self._late_reports.record_event(event)
+            network = self._ranches.networks.get_source_network(webhook.source)
+            self._ranches.networks.qualify_event(network, event)
+            self._ingestion.counter_reads.record_unknown_device(webhook.ranch_id, event, network)
+            await self._late_reports.record_event(event, network.network_id)
             return "unknown_collar"
         if webhook.is_forwarded:
             raise HttpError(
@@ -130,7 +132,7 @@ class WebhookRouter:
             self._hints.ranch_ids[event.dev_eui] = ranch_id
         if owner != self._ownership.own_address and not webhook.is_forwarded:
             return self._send_to_peer(owner, ranch_id, webhook)
-        handling = self._ingestion.ingest_event(ranch_id, event)
+        handling = self._ingestion.ingest_event(ranch_id, event, webhook.source)
         if priority in _IS_PENDING_BY_PRIORITY and isinstance(event, Uplink):
             is_pending = self._ranches.is_pending(ranch_id, event.dev_eui)
             if is_pending != _IS_PENDING_BY_PRIORITY[priority]:
@@ -139,7 +141,14 @@ class WebhookRouter:
 
     async def _send_to_peer(self, owner: str, ranch_id: str, webhook: Webhook) -> WebhookOutcome | None:
         response: asyncio.Future[HttpError | None] = asyncio.Future()
-        copy = Webhook(ranch_id, webhook.event, webhook.priority, response.set_result, webhook.arrived_at)
+        copy = Webhook(
+            ranch_id,
+            webhook.event,
+            webhook.priority,
+            response.set_result,
+            webhook.arrived_at,
+            source=webhook.source,
+        )
         self._peers.send_webhook(owner, copy)
         error = await asyncio.shield(response)
         webhook.send_count += 1

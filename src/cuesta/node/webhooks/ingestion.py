@@ -10,6 +10,7 @@ answers an uplink that changes a status, but its webhook fails.
 import asyncio
 import time
 from collections.abc import Awaitable
+from http import HTTPStatus
 from typing import Any
 
 from cuesta.domain.clock import Clock
@@ -21,6 +22,7 @@ from cuesta.node.gateways.counter_reads import CounterReads
 from cuesta.node.ranches.registry import LoadedRanch, Ranches
 from cuesta.node.webhooks.pending import Deadlines, PendingOutcome, WebhookOutcome, build_store_error
 from cuesta.service import overload
+from cuesta.service.http.asgi import HttpError
 from cuesta.service.runtime.loop_monitor import LoopMonitor
 
 # None means that the ranch does not exist or lacks the collar. It is awaitable only if it causes I/O.
@@ -47,38 +49,44 @@ class Ingestion:
         self._loop_monitor = loop_monitor
         self.deadlines = Deadlines()
 
-    def ingest_event(self, ranch_id: str, event: NetworkEvent) -> Handling:
+    def ingest_event(self, ranch_id: str, event: NetworkEvent, source: str = "") -> Handling:
         started_at = time.monotonic()
         self._loop_monitor.detect_pause(started_at)
         ranch = self._ranches.activate(ranch_id)
         ranch.record_webhook(started_at)
         if ranch.load_task and not (ranch.is_stale or ranch.has_collar(event.dev_eui)):
-            return self._finish_load_and_apply(ranch, event, started_at)
-        return (self._catch_up_and_apply if ranch.is_stale else self._apply_event)(ranch, event, started_at)
+            return self._finish_load_and_apply(ranch, event, source, started_at)
+        return (self._catch_up_and_apply if ranch.is_stale else self._apply_event)(
+            ranch, event, source, started_at
+        )
 
     async def _catch_up_and_apply(
-        self, ranch: LoadedRanch, event: NetworkEvent, started_at: float
+        self, ranch: LoadedRanch, event: NetworkEvent, source: str, started_at: float
     ) -> WebhookOutcome | None:
         await self._ranches.catch_up(ranch)
         if ranch.revision is None:
             raise build_store_error(f"ranch {ranch.ranch_id!r} is not loaded yet")
-        return await await_handling(self._apply_event(ranch, event, started_at))
+        return await await_handling(self._apply_event(ranch, event, source, started_at))
 
     async def _finish_load_and_apply(
-        self, ranch: LoadedRanch, event: NetworkEvent, started_at: float
+        self, ranch: LoadedRanch, event: NetworkEvent, source: str, started_at: float
     ) -> WebhookOutcome | None:
         """The load in progress can be that of the collar's registration."""
         if ranch.load_task and self._ranches.is_store_available:
             await asyncio.wait([ranch.load_task], timeout=overload.CATCH_UP_TIMEOUT_S)
-        return await await_handling(self._apply_event(ranch, event, started_at))
+        return await await_handling(self._apply_event(ranch, event, source, started_at))
 
-    def _apply_event(self, ranch: LoadedRanch, event: NetworkEvent, started_at: float) -> Handling:
+    def _apply_event(
+        self, ranch: LoadedRanch, event: NetworkEvent, source: str, started_at: float
+    ) -> Handling:
         if ranch.unapplied_records:
             self._ranches.apply_records(ranch, [event.dev_eui])
         if not ranch.reconciler.has_collar(event.dev_eui):
             return None
         overload.check_ranch_capacity(ranch.ranch_id, ranch.waiting_webhook_count)
         overload.check_contact_backlog(self._ranches.contact_backlog.contact_count)
+        if source or ranch.network.prefix or ranch.previous_network:
+            self._admit_event(ranch, event, source)
         is_overloaded = self._loop_monitor.is_overloaded
         commands = ranch.reconciler.handle_event(event, self._clock.get_time(ranch.ranch_id), is_overloaded)
         if other_downlinks := ranch.reconciler.other_downlinks:
@@ -90,6 +98,14 @@ class Ingestion:
         if commands or commits or ranch.reconciler.downlinks.wakeups or ranch.needs_group_timer:
             return self._await_writes(ranch, commits, started_at)
         return "handled"
+
+    def _admit_event(self, ranch: LoadedRanch, event: NetworkEvent, source: str) -> None:
+        networks = self._ranches.networks
+        network = networks.get_source_network(source)
+        if network.network_id not in ranch.network_ids:
+            detail = f"collar {event.dev_eui} is in no ranch of network {network.network_id!r}"
+            raise HttpError(HTTPStatus.FORBIDDEN, "wrong_network", detail)
+        networks.qualify_event(network, event)
 
     def _may_lose_report(self, ranch: LoadedRanch, event: NetworkEvent) -> bool:
         return isinstance(event, Uplink) and self._ranches.has_unwritten_status(ranch, event.dev_eui)

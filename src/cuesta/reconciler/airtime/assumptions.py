@@ -65,7 +65,7 @@ class Assumptions:
         self.others = Charges()
         self.lost_at = -inf  # All of the limit can have been spent or leased by this time.
         self.measurements: dict[RecordKind, Measurement] = {}
-        self._limit_s = limit_s
+        self.limit_s = limit_s
         self._list_spent_charges = list_spent_charges
         # This has the time and airtime of each own charge after `_exact_since`.
         self._exact_charges: deque[tuple[float, float]] = deque()
@@ -95,7 +95,7 @@ class Assumptions:
 
     def compute_airtime_s(self, now: float, is_release: bool = False) -> float:
         total_s = self.own.peek_total_s(now) + self.others.peek_total_s(now)
-        total_s += self._limit_s * self._has_lost_charges(now)
+        total_s += self.limit_s * self._has_lost_charges(now)
         if total_s <= 0 or not self.measurements:
             return total_s
         spent = self._list_spent_charges(now)
@@ -125,7 +125,7 @@ class Assumptions:
             return 0.0
         assumed = self._list_assumed_charges(now)
         have_leases_expired = log.measured_at < self.lost_at + LEASE_USE_DURATION_S + log.delay_s <= now
-        expired_s = _LOST_LEASE_FRACTION * self._limit_s * have_leases_expired
+        expired_s = _LOST_LEASE_FRACTION * self.limit_s * have_leases_expired
         return sum_charges(assumed, now) - log.sum_covered_s(assumed, now) + expired_s
 
     def _list_assumed_charges(self, now: float) -> list[Charge]:
@@ -160,12 +160,12 @@ class Assumptions:
                 # The recent assumptions are taken to be as true as the earlier ones.
                 if earlier_s > recent_s:
                     recent_s *= min(_subtract_spent(measurement, charges, spent, now) / earlier_s, 1.0)
-                recent_s = min(recent_s, _MAX_RECENT_FRACTION * self._limit_s)
+                recent_s = min(recent_s, _MAX_RECENT_FRACTION * self.limit_s)
         if self._has_lost_charges(now):
             covered_s = measurement.measured_at - measurement.delay_s - self.lost_at
             if covered_s < 0:
                 return inf
-            recent_s += _LOST_LEASE_FRACTION * self._limit_s * (covered_s < LEASE_USE_DURATION_S)
+            recent_s += _LOST_LEASE_FRACTION * self.limit_s * (covered_s < LEASE_USE_DURATION_S)
         return inf if charges is None else recent_s + _subtract_spent(measurement, charges, spent, now)
 
 

@@ -1,6 +1,6 @@
 """Gateways as a node knows them. All of its ranches share them, and they outlive a reload of any."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from math import inf
 from typing import Any
 from weakref import WeakValueDictionary
@@ -41,7 +41,7 @@ class GatewayLoad(Struct, frozen=True):
 
 
 class Gateway:
-    def __init__(self, gateway_id: str, settings: DeliverySettings, is_leased: bool) -> None:
+    def __init__(self, gateway_id: str, settings: DeliverySettings, is_shared: bool) -> None:
         self.gateway_id = gateway_id
         self.last_seen_at = 0.0
         # This is the time of the latest uplink that the gateway could have answered with a unicast fragment.
@@ -61,7 +61,19 @@ class Gateway:
         self.last_enqueue_at = 0.0  # This is the latest enqueue time of the items that are delayed for RX2.
         self.last_booked_slot_at = 0.0  # This is the latest time at which a collar has been told to report.
         self._settings = settings
-        self._is_leased = is_leased
+        self._is_shared = is_shared
+
+    def set_settings(self, settings: DeliverySettings) -> None:
+        """Keep the charges and the schedule, which the new settings do not undo."""
+        if settings is not self._settings:
+            self._settings = settings
+            self.schedule.set_off_times(settings.has_off_times)
+            for account in self.accounts.values():
+                account.set_rules(*self._get_account_rules())
+
+    def _get_account_rules(self) -> tuple[bool, bool, bool]:
+        must_enforce = self._settings.must_enforce_duty_cycle
+        return not must_enforce, self._is_shared and must_enforce, self._settings.reads_downlink_counters
 
     @property
     def downlink_limit(self) -> float:
@@ -117,14 +129,8 @@ class Gateway:
     def get_account(self, sub_band: SubBand) -> AirtimeAccount:
         account = self.accounts.get(sub_band)
         if account is None:
-            is_enforced = not self._settings.must_enforce_duty_cycle
-            account = self.accounts[sub_band] = AirtimeAccount(
-                self.gateway_id,
-                sub_band,
-                is_enforced,
-                self._is_leased,
-                self._settings.reads_downlink_counters,
-            )
+            account = AirtimeAccount(self.gateway_id, sub_band, *self._get_account_rules())
+            self.accounts[sub_band] = account
         return account
 
 
@@ -132,14 +138,21 @@ class GatewayTable(dict[str, Gateway]):
     """A node's gateways by id, each added on first use. `is_shared` means that other nodes use them too."""
 
     def __init__(self, settings: DeliverySettings, is_shared: bool = False) -> None:
+        self.get_settings: Callable[[str], DeliverySettings] = lambda _gateway_id: settings
         # This holds each loaded ranch's CompletionEstimator, by the id of its RanchGateways.
         self.estimators: WeakValueDictionary[int, Any] = WeakValueDictionary()
-        self._settings = settings
-        self.is_leased = is_shared and settings.must_enforce_duty_cycle
+        self._is_shared = is_shared
+        self.is_leased = is_shared and settings.must_enforce_duty_cycle  # Some gateway can need a lease.
 
     def __missing__(self, gateway_id: str) -> Gateway:
-        gateway = self[gateway_id] = Gateway(gateway_id, self._settings, self.is_leased)
+        gateway = self[gateway_id] = Gateway(gateway_id, self.get_settings(gateway_id), self._is_shared)
         return gateway
+
+    def update_settings(self, is_leased: bool) -> None:
+        """Call when the results of `get_settings` have changed."""
+        self.is_leased = is_leased
+        for gateway_id, gateway in self.items():
+            gateway.set_settings(self.get_settings(gateway_id))
 
 
 class GatewayLink(Struct):

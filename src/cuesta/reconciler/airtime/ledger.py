@@ -56,26 +56,30 @@ class AirtimeAccount:
         self.gateway_id = gateway_id
         self.sub_band = sub_band
         self.allowance_s = sub_band.duty_cycle * HOUR_S
-        self._limit_s = self.allowance_s * (1 if is_enforced else 1 - RESERVE_FRACTION)
         self.own = Charges()
         self.others = Charges()
         self.paid_from_reserve = Charges()
         # These are the possible answers to uplinks whose counter read is due within seconds.
         self.unread = Charges()
-        self.assumptions = Assumptions(self._limit_s, self._list_spent_charges)
-        if not is_measurable:
-            self.assumptions.measurements["statistics"] = Measurement()
+        self.assumptions = Assumptions(self.allowance_s, self._list_spent_charges)
         # These are the airtimes of the latest paid and unpaid reservations.
         self.paid_airtime_s = self.unpaid_airtime_s = 0.0
         self.fragment_airtime_s = 0.0  # This is the airtime of the slowest fragment that has been waiting.
         self.pending_count = 0  # This many collars can need such a fragment.
         self.release_requested_at = -inf  # This is the latest time at which a release needed airtime.
-        self.lease_s, self._lease_expires_at = (0.0, -inf) if is_leased else (inf, inf)
-        self._is_leased = is_leased
-        self._is_measurable = is_measurable
         self._reported_at = self._other_frame_at = -inf
         # These count the charges for other frames that are not yet durable, and those in the latest report.
         self._unreported_count = self._reporting_count = 0
+        self.set_rules(is_enforced, is_leased, is_measurable)
+
+    def set_rules(self, is_enforced: bool, is_leased: bool, is_measurable: bool) -> None:
+        self._limit_s = self.allowance_s * (1 if is_enforced else 1 - RESERVE_FRACTION)
+        self.assumptions.limit_s = self._limit_s
+        if not is_measurable:
+            self.assumptions.measurements["statistics"] = Measurement()
+        self.lease_s, self._lease_expires_at = (0.0, -inf) if is_leased else (inf, inf)
+        self._is_leased = is_leased
+        self._is_measurable = is_measurable
 
     def get_used_s(self, now: float) -> float:
         """Remove no expired charge, so that `now` may be from a wrong clock."""

@@ -45,7 +45,7 @@ class OtherDownlinks:
         self.new_dev_euis: list[str] = []
         self.due_reads: deque[tuple[float, str]] = deque()
         self.overdue = OverdueUplinks()
-        self._settings = settings
+        self.settings = settings
         self._gateways = gateways
         self._devices: dict[str, Device] = {}
         # Devices share equal tuples. One for each would lengthen every full garbage collection.
@@ -79,20 +79,20 @@ class OtherDownlinks:
             device.padded_frames = ()
             device.counters = None if uplink.frame_counter else DownlinkCounters(0, 0)
             device.first_unread_counter = uplink.frame_counter - min(missed_count, _UPLINKS_PER_HOUR)
-            if uplink.frame_counter and self._settings.reads_downlink_counters:
+            if uplink.frame_counter and self.settings.reads_downlink_counters:
                 self.new_dev_euis.append(uplink.dev_eui)
         elif uplink.frame_counter > device.frame_counter + 1:
             device.has_missed_uplinks = True
         device.session_id = uplink.session_id
         device.frame_counter = uplink.frame_counter
         channel = uplink.frequency_hz, uplink.spreading_factor, uplink.bandwidth_hz
-        if uplink.receptions and (windows := list_windows(self._settings, *channel)):
+        if uplink.receptions and (windows := list_windows(self.settings, *channel)):
             gateways = self._list_gateways(uplink.receptions)
             unread = UnreadUplink(
                 received_at, uplink.received_at, uplink.frame_counter, gateways, windows, reservation
             )
             device.latest_uplink = unread
-            if not self._settings.reads_downlink_counters:
+            if not self.settings.reads_downlink_counters:
                 self._charge_joins(device, received_at)
                 return
             self._charge_answer(unread, 1)
@@ -124,7 +124,7 @@ class OtherDownlinks:
             device = self._get_device(event.dev_eui)
             device.join_count += 1
             device.has_join_event = True
-            if self._settings.reads_downlink_counters:
+            if self.settings.reads_downlink_counters:
                 self.due_reads.append((now + READ_DELAY_S, event.dev_eui))
                 self._add_unread_join(device, now)
             else:
@@ -192,7 +192,7 @@ class OtherDownlinks:
         needs_log = device.needs_log and bool(uplinks)
         if previous is None:
             latest = device.latest_uplink
-            answered_at = latest.received_at + self._settings.min_answer_delay_s
+            answered_at = latest.received_at + self.settings.min_answer_delay_s
             is_slow = latest.window.data_rate.spreading_factor >= _MIN_LOGGED_SPREADING_FACTOR
             device.is_first_read_late = counters.total > 0 and requested_at + latency_s > answered_at
             device.needs_log = device.is_first_read_late or (counters.total > 0 and is_slow)
@@ -287,7 +287,7 @@ class OtherDownlinks:
         timestamps = sorted([*device.charged_timestamps, *(each.timestamp for each in frames)])
         device.charged_timestamps = tuple(timestamps[-_MAX_CHARGED_TIMESTAMP_COUNT:])
         for frame in frames:
-            if window := find_window(self._settings, frame.channel):
+            if window := find_window(self.settings, frame.channel):
                 gateway = self._gateways.table[frame.gateway_id]
                 account = self._gateways.use_account(gateway, window.sub_band, now)
                 sent_at = min(frame.timestamp + clock_offset_s, now)
@@ -301,7 +301,7 @@ class OtherDownlinks:
             reservation, frame = uplink.reservation, frames.get(uplink.frame_counter)
             if not (frame and reservation and reservation.is_charged) or reservation.covers_later_uplinks:
                 continue
-            window = find_window(self._settings, frame.channel)
+            window = find_window(self.settings, frame.channel)
             if window and 0 <= frame.timestamp - uplink.timestamp < READ_DELAY_S:
                 account = self._gateways.table[frame.gateway_id].get_account(window.sub_band)
                 reservation.limit_airtimes({account: window.compute_airtime_s(frame.payload_bytes)})
@@ -353,8 +353,8 @@ class OtherDownlinks:
         """List a window in each sub-band, at the data rate of `latest`, for a frame of an unknown channel."""
         windows = {
             window.sub_band: window
-            for frequency_hz in REGIONS[self._settings.region].uplink_frequencies_hz
-            for window in list_windows(self._settings, frequency_hz, *latest.window.data_rate)[:1]
+            for frequency_hz in REGIONS[self.settings.region].uplink_frequencies_hz
+            for window in list_windows(self.settings, frequency_hz, *latest.window.data_rate)[:1]
         }
         return list(windows.values())
 
@@ -379,10 +379,10 @@ class OtherDownlinks:
                 device.unread_uplinks = device.unread_uplinks[:-1]
                 self._charge_answer(unread, -1)
         # Where items do not expire, an earlier owner's reservation covers every way of sending its item.
-        if is_charged or (event.is_own(PORT) and not self._settings.profile.can_expire_items):
+        if is_charged or (event.is_own(PORT) and not self.settings.profile.can_expire_items):
             return
         latest = device.latest_uplink
-        if event.gateway_id and (window := find_reported_window(self._settings, event)):
+        if event.gateway_id and (window := find_reported_window(self.settings, event)):
             routes = [(self._gateways.table[event.gateway_id], window)]
         else:
             routes = list(product(latest.gateways, latest.windows)) if latest else []

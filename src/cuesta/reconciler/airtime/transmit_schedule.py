@@ -26,6 +26,9 @@ class TransmitSchedule:
         self._frames: list[Frame] = []  # The list is sorted.
         self._starts = array("d")  # A search in this copy of the start times has few cache misses.
         self.last_group_frame_at = -inf  # The latest start that a group frame has had, even if cancelled.
+        self.set_off_times(has_off_times)
+
+    def set_off_times(self, has_off_times: bool) -> None:
         self._history_s = HOUR_S if has_off_times else _RATE_INTERVAL_S
 
     def add_frame(self, frame: Frame) -> None:

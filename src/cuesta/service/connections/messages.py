@@ -30,6 +30,7 @@ class NodeStatus(Struct, frozen=True, omit_defaults=True):
     reachable_dependencies: list[str] = []
     has_database_clock_stepped: bool = False
     database_round_trip_s: float = 0.0
+    networks_revision: int = 0
 
 
 class Hints(Struct):
@@ -61,7 +62,8 @@ class Refusal(Struct, frozen=True, array_like=True):
 class Request(Struct, omit_defaults=True):
     """A message to a node. An empty one tests the connection."""
 
-    webhooks: list[tuple[str, Priority, NetworkEvent]] = []  # Each element starts with its ranch id.
+    # Each element starts with its ranch id, and ends with its source.
+    webhooks: list[tuple[str, Priority, NetworkEvent, str]] = []
     echoed_time: float = 0.0  # The `sent_at` of the latest response, if there are webhooks.
     calls: list[Call] = []
     changed_ranch_ids: list[str] = []  # A peer has committed changes of these ranches.

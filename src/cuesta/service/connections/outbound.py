@@ -262,7 +262,7 @@ class OutboundConnection:
         """Spend one credit on `webhook`."""
         if not self._request.webhooks:
             self._schedule_send()
-        self._request.webhooks.append((webhook.ranch_id, webhook.priority, webhook.event))
+        self._request.webhooks.append((webhook.ranch_id, webhook.priority, webhook.event, webhook.source))
         webhook.send_count += 1
         self._sent[self._next_number] = webhook
         self._next_number += 1

@@ -8,16 +8,14 @@ from http import HTTPStatus
 
 from starlette.types import Receive, Scope, Send
 
-from cuesta.integrations.dialect import Dialect, load_adapter
 from cuesta.integrations.errors import WebhookError
 from cuesta.service.http.asgi import HttpError, build_size_error, read_body, send_no_content, send_problem
 from cuesta.service.overload import WEBHOOK_BUDGET_S
-from cuesta.service.settings import AcceptedTokens
 from cuesta.service.webhooks.outcomes import OutcomeCounts
 from cuesta.service.webhooks.priorities import Classifier, ReportedReceipts
+from cuesta.service.webhooks.sources import WebhookSource, WebhookSources
 from cuesta.service.webhooks.webhook import Webhook
 
-WEBHOOK_PREFIX = "/v1/webhooks/"
 MAX_WEBHOOK_BYTES = 128 * 1024  # An uplink takes about 1.5 KB, and 0.5 KB more for each gateway.
 
 _Respond = Callable[[HttpError | None], None]
@@ -28,16 +26,12 @@ class WebhookEndpoint:
 
     def __init__(
         self,
-        dialect: Dialect,
-        tokens: AcceptedTokens,
+        sources: WebhookSources,
         classifier: Classifier,
         submit_webhook: Callable[[Webhook], None],
         outcomes: OutcomeCounts,
     ) -> None:
-        self._dialect = dialect
-        self._ranch_prefix = f"{WEBHOOK_PREFIX}{dialect}/"
-        self._parse_webhook = load_adapter(dialect).parse_webhook
-        self.tokens = tokens
+        self.sources = sources
         self._classifier = classifier
         self._submit_webhook = submit_webhook
         self._outcomes = outcomes
@@ -46,39 +40,50 @@ class WebhookEndpoint:
         """Serve a webhook that is sent straight to a node."""
         path = scope["path"]
         headers = dict(scope["headers"])
-        if error := self.check_head(scope["method"].encode(), path, headers):
-            return await send_problem(send, error)
+        source = self.check_head(scope["method"].encode(), path, headers)
+        if isinstance(source, HttpError):
+            return await send_problem(send, source)
         try:
             body = await read_body(receive, MAX_WEBHOOK_BYTES, WEBHOOK_BUDGET_S)
         except HttpError as refusal:
             return await send_problem(send, self._outcomes.count_refusal(refusal))
         response: asyncio.Future[HttpError | None] = asyncio.Future()
-        self.submit_body(path, scope["query_string"], headers, body, response.set_result)
+        self.submit_body(source, path, scope["query_string"], headers, body, response.set_result)
         error = await asyncio.shield(response)
         return await (send_problem(send, error) if error else send_no_content(send))
 
-    def check_head(self, method: bytes, path: str, headers: Mapping[bytes, bytes]) -> HttpError | None:
+    def check_head(
+        self, method: bytes, path: str, headers: Mapping[bytes, bytes]
+    ) -> WebhookSource | HttpError:
         if method != b"POST":
             error = HttpError(HTTPStatus.METHOD_NOT_ALLOWED, "method_not_allowed", "a webhook is a POST")
-        elif headers.get(b"authorization", b"") not in self.tokens:
+        elif (source := self.sources.find_source(headers.get(b"authorization", b""))) is None:
             detail = "expected `Authorization: Bearer WEBHOOK_TOKEN`"
             error = HttpError(HTTPStatus.UNAUTHORIZED, "unauthorized", detail)
-        elif not f"{path}/".startswith(self._ranch_prefix):
-            expected_path = WEBHOOK_PREFIX + self._dialect
-            detail = f"CUESTA_NETWORK_SERVER is {self._dialect}, so the webhook path is {expected_path}"
+        elif not f"{path}/".startswith(source.ranch_prefix):
+            setting = (
+                "the dialect of this token's network" if source.token_digest else "CUESTA_NETWORK_SERVER"
+            )
+            detail = f"{setting} is {source.dialect}, so the webhook path is {source.ranch_prefix[:-1]}"
             error = HttpError(HTTPStatus.NOT_FOUND, "not_found", detail)
         else:
-            return None
+            return source
         return self._outcomes.count_refusal(error)
 
     def submit_body(
-        self, path: str, query: bytes, headers: Mapping[bytes, bytes], body: bytes, respond: _Respond
+        self,
+        source: WebhookSource,
+        path: str,
+        query: bytes,
+        headers: Mapping[bytes, bytes],
+        body: bytes,
+        respond: _Respond,
     ) -> None:
         """Call `respond` once, now or later, for a request that has passed `check_head`."""
         if len(body) > MAX_WEBHOOK_BYTES:
             return respond(self._outcomes.count_refusal(build_size_error(MAX_WEBHOOK_BYTES)))
         try:
-            event = self._parse_webhook(body, headers.get(b"content-type", b""), query)
+            event = source.parse_webhook(body, headers.get(b"content-type", b""), query)
         except WebhookError as error:
             refusal = HttpError(HTTPStatus.BAD_REQUEST, "malformed", str(error))
             return respond(self._outcomes.count_refusal(refusal))
@@ -88,8 +93,10 @@ class WebhookEndpoint:
         priority, receipts = self._classifier.classify_event(event)
         if receipts:
             respond = partial(self._record_receipts, event.dev_eui, receipts, respond)
-        ranch_id = path[len(self._ranch_prefix) :]
-        return self._submit_webhook(Webhook(ranch_id, event, priority, respond, time.monotonic()))
+        ranch_id = path[len(source.ranch_prefix) :]
+        return self._submit_webhook(
+            Webhook(ranch_id, event, priority, respond, time.monotonic(), source=source.token_digest)
+        )
 
     def _record_receipts(
         self, dev_eui: str, receipts: ReportedReceipts, respond: _Respond, error: HttpError | None

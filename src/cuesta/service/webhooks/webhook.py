@@ -29,3 +29,4 @@ class Webhook(Struct, gc=False):
     is_forwarded: bool = False  # If this is true, a peer sent the webhook, so it must be handled here.
     return_credit: Callable[[], None] = lambda: None  # This is called when the webhook leaves a node's queue.
     send_count: int = 0
+    source: str = ""  # This is the `token_digest` of the WebhookSource.

@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 from asyncpg import Record
 
+from cuesta.domain.network_ids import DEFAULT_NETWORK_ID
 from cuesta.domain.schedules import MOVE_HORIZON
 from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.fence import MAX_VERSION, Assignment, Fence
@@ -89,6 +90,8 @@ class RanchChanges:
     removed_dev_euis: list[str]
     groups: RanchGroups
     signing_generation: int = 0
+    network_id: str = DEFAULT_NETWORK_ID
+    previous_network_id: str | None = None
 
 
 async def list_revisions(database: Database, ranch_ids: Collection[str]) -> dict[str, int]:
@@ -108,7 +111,8 @@ async def load_ranch(
             """
             SELECT revision, plan_time, last_version, ARRAY(
                 SELECT dev_eui FROM departures d WHERE ranch_id = $1 AND d.revision > $2
-            ) AS departed, $2 <= counter_floor OR $2 > revision AS is_complete, signing_generation
+            ) AS departed, $2 <= counter_floor OR $2 > revision AS is_complete, signing_generation,
+                network_id, previous_network_id
             FROM ranches, installation WHERE ranch_id = $1
             """,
             ranch_id,
@@ -131,7 +135,14 @@ async def load_ranch(
         removed.difference_update(each.dev_eui for each in records)
         collars += records
     return RanchChanges(
-        ranch["revision"], ranch["is_complete"], collars, sorted(removed), groups, ranch["signing_generation"]
+        ranch["revision"],
+        ranch["is_complete"],
+        collars,
+        sorted(removed),
+        groups,
+        ranch["signing_generation"],
+        ranch["network_id"],
+        ranch["previous_network_id"],
     )
 
 

@@ -1,0 +1,1 @@
+"""The networks as a node uses them."""

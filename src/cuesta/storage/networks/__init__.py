@@ -1,0 +1,1 @@
+"""The stored networks, and the ranches that use them."""
