@@ -54,7 +54,7 @@ def build_url(store, indexes):
 
 async def test_unreplicated_commit_is_never_exposed(replicated_store, open_ranch):
     store = replicated_store
-    writer, retrier, editor, reader, loader, claimant = [await open_ranch() for _ in range(6)]
+    writer, retrier, editor, reader, loader, claimant, locker = [await open_ranch() for _ in range(7)]
     submission = Submission("farmer", "key")
     primary_index = await store.database.find_primary()
     # A running Patroni would record that no standby is synchronous.
@@ -77,12 +77,14 @@ async def test_unreplicated_commit_is_never_exposed(replicated_store, open_ranch
         reader.get_collar(COW_1),
         loader.load_changes(),
         claimant.record(),  # This transaction changes no row.
+        locker.database.commit("SELECT FROM installation FOR SHARE"),  # A duplicate receipt only locks a row.
         return_exceptions=True,
     )
     assert list(map(type, results)) == [
         OutcomeUnknownError,
         *[StoreUnavailableError] * 3,
         OutcomeUnknownError,
+        StoreUnavailableError,
     ]
 
     faults.append(await store.inject_fault("wipe", "database_primary", primary_index))

@@ -47,9 +47,9 @@ async def test_locked_ranch_delays_only_its_own_receipts_losses_and_escapes(data
     north_commands, south_commands = await build_commands(ranch, COW_1), await build_commands(south, SPARE)
     receipts = Receipts(database, FLEET_KEY, BackgroundTasks(), MagicMock(), batch_interval_s=0)
     async with lock_collar(ranch, COW_1):
-        delayed = receipts.start_commits(MagicMock(ranch_id=ranch.id), north_commands)
+        delayed = receipts.start_commits(MagicMock(ranch_id=ranch.id, revision=None), north_commands)
         for _ in range(2):
-            commits = receipts.start_commits(MagicMock(ranch_id=south.id), south_commands)
+            commits = receipts.start_commits(MagicMock(ranch_id=south.id, revision=None), south_commands)
             assert None not in await asyncio.gather(*commits)
         assert not any(commit.done() for commit in delayed)
     assert None not in await asyncio.gather(*delayed)

@@ -167,6 +167,15 @@ class RanchReconciler:
             self.other_downlinks.record_event(event, now, is_charged)
         return None
 
+    def find_assignment(self, claim: ReceiptClaim) -> tuple[bytes, Assignment] | None:
+        """Return the collar's key and the unconfirmed assignment that `claim` names, if both are loaded."""
+        if collar := self._collars.get(claim.dev_eui):
+            record = collar.record
+            for assignment in record.assignments + record.superseded:
+                if assignment.version == claim.version:
+                    return record.key, assignment
+        return None
+
     def resolve_claim(self, claim: ReceiptClaim, result: ClaimResult) -> None:
         if collar := self._collars.get(claim.dev_eui):
             collar.settle_claim(claim, result)

@@ -18,7 +18,7 @@ from cuesta.service.logs import ThrottledWarning, logger
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.storage.connection.database import Database
 from cuesta.storage.contacts.contacts import record_rejections, write_contacts
-from cuesta.storage.delivery.claims import record_claims
+from cuesta.storage.delivery.claims import LoadedAssignment, record_claims, record_loaded_claims
 from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.escapes.escapes import filter_escaped_collars
 from cuesta.storage.operations.foreign_versions import record_refused_receipts
@@ -27,8 +27,9 @@ from cuesta.storage.registration.key_rotations import record_key_changes
 
 # A transaction costs the node and the database as much as tens of claims.
 MIN_COMMIT_INTERVAL_S = 0.025
-# This counts the intervals between batches of webhooks that the pause after a slow transaction may last.
-_MAX_PAUSE_BATCH_COUNT = 3
+# Receipts, and reads after a lost uplink, are so frequent that their interval decides how often the three
+# database servers flush. It lasts this many intervals between batches of webhooks.
+_FREQUENT_COMMIT_BATCH_COUNT = 5
 
 
 class Receipts:
@@ -49,18 +50,15 @@ class Receipts:
             result: metrics.receipt_claims.labels(result.value) for result in ClaimResult
         }
         commit_interval_s = MIN_COMMIT_INTERVAL_S if batch_interval_s else 0.0
+        frequent_interval_s = _FREQUENT_COMMIT_BATCH_COUNT * batch_interval_s
         self._claims = RanchBatcher(
-            self._commit_claims,
-            tasks,
-            commit_interval_s,
-            metrics.receipt_claims.labels("failed").inc,
-            _MAX_PAUSE_BATCH_COUNT * batch_interval_s,
+            self._commit_claims, tasks, frequent_interval_s, metrics.receipt_claims.labels("failed").inc
         )
         self._losses_by_ranch: dict[str, Batcher[tuple[LoadedRanch, StorageLoss], bool]] = defaultdict(
             lambda: Batcher(self._commit_losses, tasks, commit_interval_s)
         )
         self._escapes = RanchBatcher(self._commit_escapes, tasks, commit_interval_s)
-        self._returns = Batcher(self._check_returns, tasks, commit_interval_s)
+        self._returns = Batcher(self._check_returns, tasks, frequent_interval_s)
         self._key_changes = RanchBatcher(self._commit_key_changes, tasks, commit_interval_s)
         self._rejections = RanchBatcher(self._commit_rejections, tasks, commit_interval_s)
         self._refusal_warning = ThrottledWarning("receipt_refused")
@@ -115,12 +113,15 @@ class Receipts:
         return [True] * len(batch)
 
     async def _commit_claims(self, batch: list[tuple[LoadedRanch, ReceiptClaim]]) -> Sequence[ClaimResult]:
-        claims = [claim for _, claim in batch]
+        claims = [(claim, _find_loaded_assignment(ranch, claim)) for ranch, claim in batch]
         with self._metrics.commit_duration.time():
-            results = await record_claims(self._database, claims, self._fleet_key, BATCH_LOCK_TIMEOUT_S)
-        outcomes = zip(claims, results, strict=True)
-        if refused := [claim for claim, result in outcomes if result is not ClaimResult.RECORDED]:
-            await record_refused_receipts(self._database, refused, BATCH_LOCK_TIMEOUT_S)
+            recorded_indexes = await record_loaded_claims(self._database, claims, self._fleet_key)
+            remaining = [claim for index, (claim, _) in enumerate(claims) if index not in recorded_indexes]
+            other_results = iter(await self._verify_in_database(remaining) if remaining else ())
+        results = [
+            ClaimResult.RECORDED if index in recorded_indexes else next(other_results)
+            for index in range(len(batch))
+        ]
         for (ranch, claim), result in zip(batch, results, strict=True):
             ranch.reconciler.resolve_claim(claim, result)
             self._result_counters[result].inc()
@@ -128,6 +129,13 @@ class Receipts:
                 self._refusal_warning.log(
                     ranch_id=ranch.ranch_id, dev_eui=claim.dev_eui, version=claim.version, reason=result.value
                 )
+        return results
+
+    async def _verify_in_database(self, claims: list[ReceiptClaim]) -> list[ClaimResult]:
+        results = await record_claims(self._database, claims, self._fleet_key, BATCH_LOCK_TIMEOUT_S)
+        outcomes = zip(claims, results, strict=True)
+        if refused := [claim for claim, result in outcomes if result is not ClaimResult.RECORDED]:
+            await record_refused_receipts(self._database, refused, BATCH_LOCK_TIMEOUT_S)
         return results
 
     async def _commit_key_changes(self, batch: list[tuple[LoadedRanch, KeyChange]]) -> Sequence[bool]:
@@ -156,3 +164,9 @@ class Receipts:
         except StoreUnavailableError:
             return ()
         return [True] * len(batch)
+
+
+def _find_loaded_assignment(ranch: LoadedRanch, claim: ReceiptClaim) -> LoadedAssignment | None:
+    if ranch.revision is None or not (found := ranch.reconciler.find_assignment(claim)):
+        return None
+    return LoadedAssignment(ranch.ranch_id, ranch.revision, *found)

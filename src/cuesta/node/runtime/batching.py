@@ -24,8 +24,6 @@ class Batcher(Generic[Item, Result]):
     """`process_batch` returns one result per item, or an empty sequence if it failed.
 
     A result may be a future, for which the item's callers wait and the next batch does not.
-    A batch is followed by a pause of four times its duration, up to `max_pause_s`, so that batches become
-    fewer when the processors are busy.
     """
 
     def __init__(
@@ -35,14 +33,12 @@ class Batcher(Generic[Item, Result]):
         ],
         tasks: BackgroundTasks,
         min_interval_s: float,
-        max_pause_s: float = 0.0,
         max_batch_size: int = MAX_BATCH_SIZE,
     ) -> None:
         self._process_batch = process_batch
         self._max_batch_size = max_batch_size
         self._tasks = tasks
         self._min_interval_s = min_interval_s
-        self._max_pause_s = max_pause_s
         self._queue: dict[Hashable, tuple[Item, asyncio.Future[Result | None]]] = {}
         self._next_start_time = 0.0
 
@@ -64,16 +60,13 @@ class Batcher(Generic[Item, Result]):
 
     async def _run_batch(self) -> None:
         await asyncio.sleep(self._next_start_time - time.monotonic())
-        started_at = time.monotonic()
+        self._next_start_time = time.monotonic() + self._min_interval_s
         batch_size = max(self._max_batch_size, len(self._queue) // _MAX_QUEUED_BATCH_COUNT)
         keys = list(islice(self._queue, batch_size))
         results: Sequence[Result | asyncio.Future[Result | None] | None] = ()
         try:
             results = await self._process_batch([self._queue[key][0] for key in keys])
         finally:
-            now = time.monotonic()
-            pause_s = min(4 * (now - started_at), self._max_pause_s)
-            self._next_start_time = max(started_at + self._min_interval_s, now + pause_s)
             for key, result in zip_longest(keys, results):
                 resolve_future(self._queue.pop(key)[1], result)
             if self._queue:

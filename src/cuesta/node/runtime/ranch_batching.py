@@ -34,14 +34,13 @@ class RanchBatcher(Generic[Item, Result]):
         tasks: BackgroundTasks,
         min_interval_s: float,
         on_failure: Callable[[int], None] = lambda _: None,
-        max_pause_s: float = 0.0,
     ) -> None:
         self._commit_batch = commit_batch
         self._tasks = tasks
         self._min_interval_s = min_interval_s
         self._on_failure = on_failure
         self._shared_batcher: Batcher[tuple[str, Hashable, Item], Result] = Batcher(
-            self._commit_shared_batch, tasks, min_interval_s, max_pause_s
+            self._commit_shared_batch, tasks, min_interval_s
         )
         self._ranch_batchers: dict[str, Batcher[Item, Result]] = {}
         self._split_lock = asyncio.Lock()

@@ -12,7 +12,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
 from math import inf
 from typing import Self
-from weakref import WeakValueDictionary
+from weakref import WeakSet, WeakValueDictionary
 
 import asyncpg
 
@@ -30,8 +30,8 @@ from cuesta.storage.connection.primary import (
     WRITE_WAL,
     Connection,
     Primary,
+    await_commit,
     describe_error,
-    execute_commit,
 )
 from cuesta.storage.connection.queues import WriteQueue, compute_queue_deadline
 from cuesta.storage.errors import (
@@ -53,10 +53,12 @@ DISK_FULL_DURATION_S = 120.0
 _TRANSACTION_TIMEOUT_MAJOR_VERSION = 17
 # A plan outlives the growth of a table until the next ANALYZE, so it must not scan a small one.
 _REUSE_PLANS = "SET LOCAL plan_cache_mode = force_generic_plan; SET LOCAL enable_seqscan = off"
-_PLAN_EACH_STATEMENT = "RESET plan_cache_mode; RESET enable_seqscan"
+_PLAN_EACH_STATEMENT = "SET LOCAL plan_cache_mode TO DEFAULT; SET LOCAL enable_seqscan TO DEFAULT"
 _DISABLE_TIMEOUTS = "SET LOCAL statement_timeout = 0; SET LOCAL idle_in_transaction_session_timeout = 0"
 
 _changed_ranch_ids: dict[Connection, set[str]] = {}  # This has an entry for each write in progress.
+# A single statement cannot choose how it is planned, so these sessions keep the settings of `_REUSE_PLANS`.
+_plan_reusing_connections: WeakSet[Connection] = WeakSet()
 
 
 class Database:
@@ -106,33 +108,43 @@ class Database:
             return False
         return True
 
-    async def fetch(self, query: str, *arguments: object) -> list[asyncpg.Record]:
-        """Run one read-only statement."""
+    async def fetch(self, query: str, *arguments: object, reuses_plans: bool = False) -> list[asyncpg.Record]:
+        """Run one read-only statement. `reuses_plans` is as in `write`."""
         async with self._use_primary(TIMEOUT_S) as primary:
-            async with primary.acquire(compute_queue_deadline(TIMEOUT_S)) as connection:
+            async with _acquire_for_statement(primary, reuses_plans) as connection:
                 rows = await connection.fetch(query, *arguments)
             await primary.wait_for_replication()
         return rows
 
-    async def poll(self, query: str, *arguments: object) -> list[asyncpg.Record]:
+    async def poll(self, query: str, *arguments: object, reuses_plans: bool = False) -> list[asyncpg.Record]:
         """Act like `fetch` without the barrier, which costs the three servers as much as ten statements.
 
         The rows can be stale or unreplicated, so they may only decide whether to start another transaction.
         """
         async with (
             self._use_primary(TIMEOUT_S) as primary,
-            primary.acquire(compute_queue_deadline(TIMEOUT_S)) as connection,
+            _acquire_for_statement(primary, reuses_plans) as connection,
         ):
             return await connection.fetch(query, *arguments)
+
+    async def commit(self, query: str, *arguments: object) -> list[asyncpg.Record]:
+        """Run one idempotent statement as a transaction, in one round trip and with a reused plan.
+
+        Like a `write` with `is_poll`, it waits for the standby only if it has changed or locked a row.
+        """
+        async with (
+            self._use_primary(TIMEOUT_S) as primary,
+            _acquire_for_statement(primary, True) as connection,
+        ):
+            return await await_commit(connection, connection.fetch(query, *arguments))
 
     @asynccontextmanager
     async def read(
         self, timeout_s: float | None = TIMEOUT_S, reuses_plans: bool = False
     ) -> AsyncIterator[Connection]:
         """Run read-only statements on one snapshot. `reuses_plans` is as in `write`."""
-        settings = [_REUSE_PLANS] * reuses_plans
         async with self._use_primary(timeout_s) as primary:
-            async with _begin(primary, "REPEATABLE READ READ ONLY", timeout_s, None, settings) as connection:
+            async with _begin(primary, "REPEATABLE READ READ ONLY", timeout_s, reuses_plans) as connection:
                 yield connection
                 await connection.execute("COMMIT")
             await primary.wait_for_replication()
@@ -159,7 +171,7 @@ class Database:
         if lock_key and timeout_s:
             queue = self._write_queues.setdefault(f"{lock_key}/{priority}", WriteQueue())
             lock = queue.acquire(asyncio.get_running_loop().time(), timeout_s)
-        settings = [_REUSE_PLANS] * reuses_plans + list_priority_settings(priority)
+        settings = list_priority_settings(priority)
         if lock_timeout_s:
             settings.append(f"SET LOCAL lock_timeout = '{lock_timeout_s:.3f}s'")
         is_commit_sent = False
@@ -167,7 +179,7 @@ class Database:
         try:
             async with (
                 self._use_primary(timeout_s) as primary,
-                _begin(primary, "READ COMMITTED", timeout_s, lock, settings) as connection,
+                _begin(primary, "READ COMMITTED", timeout_s, reuses_plans, lock, settings) as connection,
             ):
                 _changed_ranch_ids[connection] = changed_ranch_ids
                 try:
@@ -182,7 +194,8 @@ class Database:
                 finally:
                     del _changed_ranch_ids[connection]
                 is_commit_sent = True
-                await execute_commit(connection, "COMMIT" if is_poll else f"{WRITE_WAL}; COMMIT")
+                statement = "COMMIT" if is_poll else f"{WRITE_WAL}; COMMIT"
+                await await_commit(connection, connection.execute(statement))
         except StoreUnavailableError as error:
             if is_commit_sent:
                 raise OutcomeUnknownError(f"the outcome of the write is unknown: {error}") from error
@@ -241,11 +254,24 @@ async def set_plan_reuse(connection: Connection, reuses_plans: bool) -> None:
 
 
 @asynccontextmanager
+async def _acquire_for_statement(primary: Primary, reuses_plans: bool) -> AsyncIterator[Connection]:
+    async with primary.acquire(compute_queue_deadline(TIMEOUT_S)) as connection:
+        if reuses_plans and connection not in _plan_reusing_connections:
+            await connection.execute(_REUSE_PLANS.replace(" LOCAL", ""))
+            _plan_reusing_connections.add(connection)
+        elif not reuses_plans and connection in _plan_reusing_connections:
+            await connection.execute(_PLAN_EACH_STATEMENT.replace(" LOCAL", ""))
+            _plan_reusing_connections.remove(connection)
+        yield connection
+
+
+@asynccontextmanager
 async def _begin(
     primary: Primary,
     isolation: str,
     timeout_s: float | None,
-    lock: AbstractAsyncContextManager[None] | None,
+    reuses_plans: bool,
+    lock: AbstractAsyncContextManager[None] | None = None,
     settings: Sequence[str] = (),
 ) -> AsyncIterator[Connection]:
     """Begin a transaction that the caller commits. A `RequestError` propagates only after a barrier.
@@ -255,6 +281,8 @@ async def _begin(
     deadline = compute_queue_deadline(timeout_s)
     async with lock or nullcontext(), primary.acquire(deadline) as connection:
         statements = [f"BEGIN ISOLATION LEVEL {isolation}", *settings]
+        if reuses_plans != (connection in _plan_reusing_connections):
+            statements.append(_REUSE_PLANS if reuses_plans else _PLAN_EACH_STATEMENT)
         if not timeout_s:
             statements += _DISABLE_TIMEOUTS, MARK_MAINTENANCE
         elif connection.get_server_version().major >= _TRANSACTION_TIMEOUT_MAJOR_VERSION:

@@ -9,9 +9,9 @@ therefore cannot vouch for a read from before a restart of the server.
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Awaitable, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
-from typing import TYPE_CHECKING, Any, TypeAlias
+from typing import TYPE_CHECKING, Any, TypeAlias, TypeVar
 
 import asyncpg
 import msgspec
@@ -22,6 +22,8 @@ if TYPE_CHECKING:
     Connection: TypeAlias = asyncpg.Connection[asyncpg.Record]
 else:
     Connection = asyncpg.Connection
+
+Result = TypeVar("Result")
 
 CONNECT_TIMEOUT_S = 3.0
 BARRIER_TIMEOUT_S = 3.0
@@ -57,7 +59,7 @@ _SERVER_SETTINGS = {
     # with migration 0002_plan_model, where no node of release 0.1.0 finds them.
     "search_path": "cuesta_2, cuesta",
     "synchronous_commit": "on",
-    "client_min_messages": "warning",  # `execute_commit` depends on a warning.
+    "client_min_messages": "warning",  # `await_commit` depends on a warning.
     # These four release the locks of a paused or partitioned node, and the backends that wait for them.
     "idle_in_transaction_session_timeout": "4s",
     "tcp_user_timeout": "10s",
@@ -69,8 +71,8 @@ _SERVER_SETTINGS = {
 }
 
 
-async def execute_commit(connection: Connection, statement: str) -> None:
-    """Execute a `statement` that commits. Raise ConnectionError if the commit may be unreplicated.
+async def await_commit(connection: Connection, statement: Awaitable[Result]) -> Result:
+    """Await a `statement` of `connection` that commits. Raise ConnectionError if it may be unreplicated.
 
     PostgreSQL reports success, with only a warning, if the wait for the standby is cancelled.
     """
@@ -80,10 +82,11 @@ async def execute_commit(connection: Connection, statement: str) -> None:
         messages.append(message)
 
     connection.add_log_listener(record_message)
-    await connection.execute(statement)
+    result = await statement
     connection.remove_log_listener(record_message)
     if any(message.server_source_function == "SyncRepWaitForLSN" for message in messages):
         raise ConnectionError("the wait for synchronous replication was cancelled")
+    return result
 
 
 def describe_error(error: BaseException) -> str:
@@ -216,7 +219,7 @@ class Primary:
             self._next_barrier = None
             try:
                 async with asyncio.timeout(BARRIER_TIMEOUT_S):
-                    await execute_commit(self._control, WRITE_WAL)
+                    await await_commit(self._control, self._control.execute(WRITE_WAL))
             except SERVER_ERRORS as error:
                 self._failure = f"replication barrier failed: {describe_error(error)}"
                 # A graceful close cancels the wait. Otherwise each attempt would occupy one of the

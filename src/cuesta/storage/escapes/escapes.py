@@ -196,7 +196,7 @@ async def filter_escaped_collars(database: Database, dev_euis: Sequence[str]) ->
     query = """
         SELECT dev_eui FROM incidents WHERE ended_at = 'Infinity' AND kind = 'escaped' AND dev_eui = ANY ($1)
     """
-    return {row["dev_eui"] for row in await database.fetch(query, dev_euis)}
+    return {row["dev_eui"] for row in await database.fetch(query, dev_euis, reuses_plans=True)}
 
 
 async def record_lost_returns(connection: Connection, lost_since: float) -> None:
