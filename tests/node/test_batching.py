@@ -45,8 +45,8 @@ async def test_the_queue_and_each_batch_are_bounded():
     assert max(map(len, batches)) == MAX_BATCH_SIZE
 
 
-@pytest.mark.parametrize(("duration_s", "expected_pause_s"), [(0.5, 4.5), (2, 8), (20, 10)])
-async def test_the_pause_after_a_batch_grows_with_its_duration(monkeypatch, duration_s, expected_pause_s):
+@pytest.mark.parametrize(("duration_s", "expected_pause_s"), [(0.5, 4.5), (2, 3), (5, 0)])
+async def test_the_interval_counts_from_the_start_of_a_batch(monkeypatch, duration_s, expected_pause_s):
     clock = SimpleNamespace(now=0)
     sleep = AsyncMock()
     monkeypatch.setattr(batching, "time", SimpleNamespace(monotonic=lambda: clock.now))
@@ -56,7 +56,7 @@ async def test_the_pause_after_a_batch_grows_with_its_duration(monkeypatch, dura
         clock.now += duration_s
         return items
 
-    batcher = Batcher(process_batch, BackgroundTasks(), min_interval_s=5, max_pause_s=10)
+    batcher = Batcher(process_batch, BackgroundTasks(), min_interval_s=5)
     for item in range(2):
         await batcher.submit(item, item)
     sleep.assert_awaited_with(expected_pause_s)
