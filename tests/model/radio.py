@@ -5,7 +5,7 @@ from math import ceil
 from random import Random
 
 from cuesta.checker.model.comparison import MismatchError
-from cuesta.protocol.bursts import MIN_REPORT_GAP_MS, ROUND_MS
+from cuesta.protocol.v3.bursts import MIN_REPORT_GAP_MS, ROUND_MS
 from cuesta.simulator.world.group_member import open_group_frame
 from cuesta.simulator.world.messages import QueueResponse
 from tests.model.escapes import check_accepted_uplink

@@ -6,12 +6,12 @@ from unittest.mock import Mock
 import pytest
 from msgspec import structs
 
-from cuesta.protocol.bursts import ROUNDS_PER_CYCLE
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import plan_move_list
 from cuesta.protocol.group_records import RanchGroups
 from cuesta.protocol.move_list import MoveList
 from cuesta.protocol.report import NO_TRANSFER, TransferState
+from cuesta.protocol.v3.bursts import ROUNDS_PER_CYCLE
 from cuesta.reconciler.collars.commands import choose_command_payload, record_command
 from cuesta.reconciler.groups.messages import GroupMessages
 from cuesta.reconciler.groups.sender import GroupSender

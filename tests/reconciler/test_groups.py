@@ -9,12 +9,12 @@ from msgspec import structs
 
 from benchmarks.in_process import finish_run
 from cuesta.lorawan.airtime import DataRate, compute_uplink_airtime_s
-from cuesta.protocol.bursts import BURST_SLOT_DURATIONS_MS, MAX_LISTEN_DELAY_MS, ROUNDS_PER_CYCLE
 from cuesta.protocol.capabilities import GROUP_CAPABILITIES
 from cuesta.protocol.fence import NO_FENCE, Assignment
 from cuesta.protocol.group_records import RanchGroups
 from cuesta.protocol.report import decode_report, encode_report
 from cuesta.protocol.shared_key_groups import build_leave_payload
+from cuesta.protocol.v3.bursts import BURST_SLOT_DURATIONS_MS, MAX_LISTEN_DELAY_MS, ROUNDS_PER_CYCLE
 from cuesta.protocol.v3.collar import Protocol3Collar
 from cuesta.protocol.v3.group_frames import divide_message
 from cuesta.reconciler.groups.burst_layout import BurstLayout

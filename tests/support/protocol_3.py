@@ -1,7 +1,7 @@
 """Builds protocol 3 collars, their groups and their downlinks."""
 
-from cuesta.protocol.bursts import BurstSchedule
 from cuesta.protocol.fence import Fence
+from cuesta.protocol.v3.bursts import BurstSchedule
 from cuesta.protocol.v3.collar import Protocol3Collar
 from cuesta.protocol.v3.commands import SetMembership, build_command_payload
 from cuesta.protocol.v3.group_frames import divide_message

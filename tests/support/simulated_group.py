@@ -3,10 +3,10 @@
 from cuesta.lorawan.events import Uplink
 from cuesta.lorawan.multicast import MulticastFrame, MulticastSession
 from cuesta.lorawan.regions import REGIONS
-from cuesta.protocol.bursts import ROUNDS_PER_CYCLE, BurstSchedule
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.fragment import PORT, plan_transfer
 from cuesta.protocol.tags import derive_collar_key
+from cuesta.protocol.v3.bursts import ROUNDS_PER_CYCLE, BurstSchedule
 from cuesta.protocol.v3.commands import SetMembership, build_command_payload
 from cuesta.protocol.v3.group_frames import divide_message
 from cuesta.protocol.v3.group_messages import build_tagged_message

@@ -9,13 +9,13 @@ from cuesta.bench import plan
 from cuesta.bench.plan import Mix, RanchPlan, Traffic
 from cuesta.lorawan.duty_cycle import TransmitBudget
 from cuesta.lorawan.regions import EU868, Channel
-from cuesta.protocol.bursts import MIN_REPORT_GAP_MS, Burst, GroupWindow
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import NO_FENCE, Fence
 from cuesta.protocol.report import Containment, decode_report
 from cuesta.protocol.tags import KEY_BYTES
 from cuesta.protocol.v3 import report_codec
+from cuesta.protocol.v3.bursts import MIN_REPORT_GAP_MS, Burst, GroupWindow
 from cuesta.protocol.v3.collar import Protocol3Collar
 from cuesta.simulator.world.messages import QueueItem
 from cuesta.simulator.world.projection import Position, Projection

@@ -3,10 +3,10 @@
 from collections.abc import Iterable
 
 from cuesta.conformance.script import CENTER, Script
-from cuesta.protocol.bursts import CYCLE_MS, BurstSchedule
 from cuesta.protocol.fragment import NO_HINT, PollHint, TransferPlan
 from cuesta.protocol.slots import SLOT_DURATIONS_MS
 from cuesta.protocol.tags import KEY_BYTES
+from cuesta.protocol.v3.bursts import CYCLE_MS, BurstSchedule
 from cuesta.protocol.v3.commands import SetMembership
 from cuesta.protocol.v3.group_frames import FRAGMENT_INDEX_COUNT, DividedMessage, divide_message
 from cuesta.protocol.v3.group_messages import build_signed_message, build_tagged_message

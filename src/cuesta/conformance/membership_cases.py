@@ -11,9 +11,9 @@ from cuesta.conformance.group_script import (
     send_membership,
 )
 from cuesta.conformance.script import CENTER, Script
-from cuesta.protocol.bursts import CYCLE_MS, ROUND_MS
 from cuesta.protocol.fragment import HINT_INTERVALS_S, PollHint, plan_due_notice
 from cuesta.protocol.tags import KEY_BYTES
+from cuesta.protocol.v3.bursts import CYCLE_MS, ROUND_MS
 from cuesta.protocol.v3.commands import SetMembership
 from cuesta.protocol.v3.group_frames import TEST_FRAME_PAYLOAD
 from cuesta.protocol.v3.membership import MAX_MEMBER_COUNT, SESSION_PERIOD_ROUNDS, TIME_UNIT_MS, Membership

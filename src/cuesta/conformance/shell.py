@@ -2,13 +2,13 @@
 
 from msgspec import structs
 
-from cuesta.protocol.bursts import Burst
 from cuesta.protocol.capabilities import PROTOCOL_3_BIT, Capabilities
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import HALF_TURN, MAX_LATITUDE, Point
 from cuesta.protocol.handover import MAX_FIX_ERROR_M, MIN_FIX_ERROR_M
 from cuesta.protocol.slots import SLOT_DURATIONS_MS, find_slot_start_ms
 from cuesta.protocol.tags import KEY_BYTES
+from cuesta.protocol.v3.bursts import Burst
 from cuesta.protocol.v3.collar import REFERENCE_FIRMWARE_VERSION, Protocol3Collar
 from cuesta.protocol.v3.membership import Group
 from cuesta.protocol.v3.report import FirmwareVersion

@@ -6,9 +6,9 @@ from hypothesis import strategies as st
 from msgspec import structs
 
 from cuesta.lorawan.airtime import DataRate, compute_uplink_airtime_s
-from cuesta.protocol.bursts import BURST_SLOT_DURATIONS_MS, MIN_REPORT_GAP_MS
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import plan_transfer
+from cuesta.protocol.v3.bursts import BURST_SLOT_DURATIONS_MS, MIN_REPORT_GAP_MS
 from cuesta.protocol.v3.membership import Membership
 from tests.protocol.strategies import SEEDED
 from tests.support.protocol_3 import GROUP, INSIDE, SQUARE, create_member, send_transfer, settle_collar

@@ -10,7 +10,6 @@ from contextlib import suppress
 from msgspec import Struct, structs
 
 from cuesta.protocol.bits import DecodeError
-from cuesta.protocol.bursts import CYCLE_MS, ROUND_MS, Burst
 from cuesta.protocol.capabilities import PROTOCOL_3_CAPABILITIES, Capabilities
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import Point
@@ -18,6 +17,7 @@ from cuesta.protocol.fragment import Transfer
 from cuesta.protocol.report import NO_TRANSFER, Containment
 from cuesta.protocol.reporter import find_offset
 from cuesta.protocol.tags import TAG_BYTES
+from cuesta.protocol.v3.bursts import CYCLE_MS, ROUND_MS, Burst
 from cuesta.protocol.v3.commands import (
     Command,
     SetCollarKey,

@@ -3,7 +3,8 @@
 from msgspec import Struct, structs
 
 from cuesta.protocol.bits import BitReader, BitWriter, DecodeError
-from cuesta.protocol.bursts import (
+from cuesta.protocol.tags import KEY_BYTES, derive_session_keys
+from cuesta.protocol.v3.bursts import (
     BURST_SLOT_DURATIONS_MS,
     CYCLE_MS,
     ROUNDS_PER_CYCLE,
@@ -12,7 +13,6 @@ from cuesta.protocol.bursts import (
     GroupWindow,
     hash_pair,
 )
-from cuesta.protocol.tags import KEY_BYTES, derive_session_keys
 
 MAX_MEMBER_COUNT = 128
 MAX_MEMBERS_PER_SLOT = 8

@@ -11,7 +11,7 @@ from random import Random
 from msgspec import structs
 
 from cuesta.lorawan.regions import RX2_OFFSET_S
-from cuesta.protocol.bursts import (
+from cuesta.protocol.v3.bursts import (
     BURST_SLOT_DURATIONS_MS,
     CYCLE_MS,
     MAX_LISTEN_DELAY_MS,

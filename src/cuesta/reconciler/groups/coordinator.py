@@ -10,9 +10,9 @@ from random import Random
 from typing import NamedTuple
 
 from cuesta.lorawan.regions import REGIONS
-from cuesta.protocol.bursts import ROUNDS_PER_CYCLE
 from cuesta.protocol.group_records import RanchGroups, Regrouping, SenderLease
 from cuesta.protocol.report import TransferState
+from cuesta.protocol.v3.bursts import ROUNDS_PER_CYCLE
 from cuesta.reconciler.airtime.gateways import GatewayTable
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.group_frames import GroupFrames

@@ -11,7 +11,7 @@ from itertools import islice
 from msgspec import Struct
 
 from cuesta.delivery_states import WaitingReason
-from cuesta.protocol.bursts import ROUNDS_PER_CYCLE
+from cuesta.protocol.v3.bursts import ROUNDS_PER_CYCLE
 from cuesta.reconciler.groups.member_transfer import MAX_MISS_COUNT, MemberTransfer
 from cuesta.reconciler.groups.messages import (
     GroupMessages,

@@ -9,9 +9,9 @@ from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
-from cuesta.protocol.bursts import BURST_SLOT_DURATIONS_MS
 from cuesta.protocol.group_records import GroupRecord, Regrouping, compute_key_digest
 from cuesta.protocol.tags import KEY_BYTES
+from cuesta.protocol.v3.bursts import BURST_SLOT_DURATIONS_MS
 from cuesta.protocol.v3.membership import LABEL_BITS, Group
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.groups.burst_layout import BurstLayout

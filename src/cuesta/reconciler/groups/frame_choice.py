@@ -4,8 +4,8 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from cuesta.protocol.bursts import ROUND_MS
 from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES
+from cuesta.protocol.v3.bursts import ROUND_MS
 from cuesta.protocol.v3.group_frames import FRAGMENT_INDEX_COUNT, build_prompt_payload
 from cuesta.reconciler.groups.coverage import Coverage
 from cuesta.reconciler.groups.demand import Need

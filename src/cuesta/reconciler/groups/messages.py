@@ -8,9 +8,9 @@ from dataclasses import dataclass
 from math import ceil
 
 from cuesta.protocol.bodies import BodyContent
-from cuesta.protocol.bursts import ROUNDS_PER_CYCLE
 from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, TransferPlan
 from cuesta.protocol.tags import TAG_BYTES
+from cuesta.protocol.v3.bursts import ROUNDS_PER_CYCLE
 from cuesta.protocol.v3.group_frames import DividedMessage, divide_message
 from cuesta.protocol.v3.group_messages import (
     MAX_TAGGED_MEMBER_COUNT,

@@ -7,8 +7,8 @@ from math import inf
 from msgspec import Struct
 
 from cuesta.lorawan.regions import Region
-from cuesta.protocol.bursts import CYCLE_MS
 from cuesta.protocol.group_records import GroupRecord, RanchGroups
+from cuesta.protocol.v3.bursts import CYCLE_MS
 from cuesta.protocol.v3.membership import Group, Membership
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.machine import Downlink

@@ -10,8 +10,8 @@ from itertools import chain
 from typing import NamedTuple
 
 from cuesta.lorawan.multicast import MIN_LEAD_TIME_S, MulticastFrame
-from cuesta.protocol.bursts import ROUNDS_PER_CYCLE, GroupWindow
 from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PORT
+from cuesta.protocol.v3.bursts import ROUNDS_PER_CYCLE, GroupWindow
 from cuesta.protocol.v3.group_frames import TEST_FRAME_PAYLOAD
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.group_frames import GroupFrames

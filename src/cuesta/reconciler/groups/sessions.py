@@ -9,8 +9,8 @@ from functools import lru_cache
 from cuesta.lorawan.airtime import DataRate
 from cuesta.lorawan.multicast import MulticastSession
 from cuesta.lorawan.regions import Channel, Region
-from cuesta.protocol.bursts import ROUND_MS, GroupWindow
 from cuesta.protocol.group_records import GroupRecord, SenderLease
+from cuesta.protocol.v3.bursts import ROUND_MS, GroupWindow
 from cuesta.protocol.v3.membership import Group
 
 LEASE_DURATION_S = 900.0

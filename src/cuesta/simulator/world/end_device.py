@@ -18,10 +18,10 @@ from cuesta.lorawan.airtime import DataRate, compute_airtime_s, compute_uplink_a
 from cuesta.lorawan.duty_cycle import TransmitBudget
 from cuesta.lorawan.regions import RX2_OFFSET_S, Channel, Region
 from cuesta.lorawan.sensitivity import get_device_sensitivity_dbm
-from cuesta.protocol.bursts import MIN_REPORT_GAP_MS
 from cuesta.protocol.fragment import PORT, POWER_REDUCTION_DB
 from cuesta.protocol.report import MAX_PROTOCOL_1_REPORT_BYTES, MAX_REPORT_BYTES
 from cuesta.protocol.slots import find_slot_start_ms
+from cuesta.protocol.v3.bursts import MIN_REPORT_GAP_MS
 from cuesta.protocol.v3.collar import Protocol3Collar
 from cuesta.simulator.world.air import UplinkSignal
 from cuesta.simulator.world.collar_application import CollarApplication

@@ -12,8 +12,8 @@ from cuesta.lorawan.airtime import DataRate
 from cuesta.lorawan.frame_security import DATA_HEADER, FrameNonce
 from cuesta.lorawan.multicast import decode_phy_payload
 from cuesta.lorawan.regions import Channel, Region
-from cuesta.protocol.bursts import MAX_LISTEN_DELAY_MS, Burst, GroupWindow
 from cuesta.protocol.fragment import PORT
+from cuesta.protocol.v3.bursts import MAX_LISTEN_DELAY_MS, Burst, GroupWindow
 from cuesta.protocol.v3.collar import Protocol3Collar
 from cuesta.protocol.v3.membership import Group
 from cuesta.simulator.world.context import CellContext

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from math import inf
 
 from cuesta.lorawan.regions import Channel
-from cuesta.protocol.bursts import GroupWindow
+from cuesta.protocol.v3.bursts import GroupWindow
 from cuesta.simulator.world.interference import Signal
 from cuesta.simulator.world.results import RadioUse
 

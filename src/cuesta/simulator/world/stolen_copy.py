@@ -10,8 +10,8 @@ from math import ceil
 from cuesta.lorawan.frame_security import COUNTER_MODULUS, FrameNonce, apply_keystream
 from cuesta.lorawan.multicast import build_phy_payload
 from cuesta.lorawan.regions import Channel
-from cuesta.protocol.bursts import ROUND_MS, ROUNDS_PER_CYCLE, GroupWindow
 from cuesta.protocol.fragment import PORT
+from cuesta.protocol.v3.bursts import ROUND_MS, ROUNDS_PER_CYCLE, GroupWindow
 from cuesta.protocol.v3.collar import Protocol3Collar
 from cuesta.simulator.world.animal import Animal
 from cuesta.simulator.world.context import CellContext

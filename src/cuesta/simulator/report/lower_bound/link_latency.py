@@ -7,7 +7,7 @@ fragment after every uplink, heard or not, because any gateway can try in each o
 
 import numpy as np
 
-from cuesta.protocol.bursts import CYCLE_MS
+from cuesta.protocol.v3.bursts import CYCLE_MS
 from cuesta.simulator.report.lower_bound.demands import Demand, Floats
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.network_server.chirpstack import PREFERRED_GATEWAY_MARGIN_DB
