@@ -87,13 +87,13 @@ async def send_backlog(cluster, generators, duration_s):
 
 async def withhold_half_of_the_cpus(cluster, generators, duration_s):
     cpus = sorted(os.sched_getaffinity(cluster.nodes[-1].pid))
-    _set_affinity(cluster, cpus[: len(cpus) // 2])
+    set_affinity(cluster.services, cpus[: len(cpus) // 2])
     await asyncio.sleep(duration_s)
-    _set_affinity(cluster, cpus)
+    set_affinity(cluster.services, cpus)
 
 
-def _set_affinity(cluster, cpus):
-    for service in cluster.services:
+def set_affinity(services, cpus):
+    for service in services:
         for process in service.list_processes():
             with contextlib.suppress(psutil.NoSuchProcess, ProcessLookupError):
                 for thread in process.threads():

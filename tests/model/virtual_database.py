@@ -7,7 +7,7 @@ from functools import partial, partialmethod
 
 import asyncpg
 
-from cuesta.storage.connection.primary import WRITE_WAL
+from cuesta.storage.connection.primary import BARRIER
 
 # These objects precede the built-in ones in the search path.
 SCHEMA_SQL = """
@@ -27,13 +27,13 @@ SCHEMA_SQL = """
         FROM pg_stat_activity
 """
 
-_TIMEOUT_SETTING = re.compile(r"SET LOCAL (\w+_timeout) = '([\d.]+)s'")
+_TIMEOUT_SETTING = re.compile(r"SET (LOCAL|SESSION) (\w+_timeout) = (?:'([\d.]+)s'|DEFAULT)")
 _connect = partial(asyncpg.connect, ssl=False, max_cached_statement_lifetime=0)
 
 
 class _Connection(asyncpg.Connection):
     database = None
-    lock_timeout_s = None
+    lock_timeout_s = session_lock_timeout_s = None
     lock_timer = None
     has_waited_for_lock = False
 
@@ -98,15 +98,23 @@ class VirtualDatabase:
         virtual_time = self._virtual_time
         latency_s = virtual_time.draw_latency_s()
         await virtual_time.wait_latency(latency_s)
-        if query == WRITE_WAL:
-            return None  # This server has no standby, so a replication barrier only takes time.
+        if query == BARRIER:
+            return "SELECT 0"  # This server has no standby, so a replication barrier only takes time.
         if not connection.is_closed() and not connection.is_in_transaction():
-            connection.lock_timeout_s = float(dict(_TIMEOUT_SETTING.findall(query)).get("lock_timeout", 0))
+            timeouts_s = {
+                (scope, name): float(value or 0) for scope, name, value in _TIMEOUT_SETTING.findall(query)
+            }
+            session_timeout_s = timeouts_s.get(("SESSION", "lock_timeout"), connection.session_lock_timeout_s)
+            connection.session_lock_timeout_s = session_timeout_s
+            connection.lock_timeout_s = timeouts_s.get(("LOCAL", "lock_timeout"), session_timeout_s)
             query = _TIMEOUT_SETTING.sub("", query)
         virtual_time.pending_operations.add(connection)
         try:
             await self._set_clock()
             return await method(connection, query, *arguments, **keywords)
+        except asyncio.CancelledError:
+            connection.terminate()  # A cancel request would take effect in real time.
+            raise
         except asyncpg.QueryCanceledError:
             raise asyncpg.LockNotAvailableError("canceling statement due to lock timeout") from None
         finally:

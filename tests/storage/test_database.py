@@ -7,9 +7,11 @@ from urllib.parse import urlsplit
 import pytest
 
 from cuesta.cluster.tasks import wait_until
+from cuesta.storage.connection.database import Database
 from cuesta.storage.connection.nodes import list_nodes
 from cuesta.storage.errors import (
     InvalidInputError,
+    LockTimeoutError,
     SchemaError,
     StoreUnavailableError,
 )
@@ -95,7 +97,7 @@ async def test_pool_that_closes_during_a_statement_reports_an_unavailable_store(
             for _ in range(iteration_count):
                 await asyncio.sleep(0)
                 time.sleep(0.05)  # noqa: ASYNC251 - The server's answer must arrive before the next iteration.
-            database._primary.close()
+            database._finder.primary.close()
             await statement
 
     with pytest.raises(StoreUnavailableError):
@@ -157,3 +159,40 @@ async def test_a_pool_closes_the_connections_that_only_a_burst_needed(
             return await count_sessions(connection) == 2
 
         await wait_until("only the control connection and one other remain", has_two_sessions)
+
+
+async def get_backend_pid(database):
+    [(pid,)] = await database.poll("SELECT pg_backend_pid()")
+    return pid
+
+
+async def test_a_timeout_cancels_its_statement_and_keeps_its_connection(database, database_url):
+    async with Database(database_url, pool_size=1) as single:
+        pid = await get_backend_pid(single)
+        with pytest.raises(StoreUnavailableError):
+            async with single.write(timeout_s=1) as connection:
+                await connection.execute("INSERT INTO nodes VALUES ('a:1', now()); SELECT pg_sleep(60)")
+        assert await get_backend_pid(single) == pid
+        assert await list_nodes(single) == {}
+
+
+async def test_the_settings_of_one_statement_do_not_reach_the_next_user(database_url):
+    query = "SELECT current_setting('plan_cache_mode'), current_setting('lock_timeout')"
+    defaults = "force_custom_plan", "5s"
+    async with Database(database_url, pool_size=1) as single:
+        for _ in range(2):
+            [row] = await single.commit(query, reuses_plans=True, lock_timeout_s=0.05)
+            assert tuple(row) == ("force_generic_plan", "50ms")
+            async with single.write() as connection:
+                assert tuple(await connection.fetchrow(query)) == defaults
+        assert tuple((await single.fetch(query))[0]) == defaults
+
+
+async def test_one_statement_commits_or_reports_its_lock_timeout(database):
+    statement = "INSERT INTO nodes VALUES ($1, now()) RETURNING address"
+    async with database.write() as connection:
+        await connection.execute("LOCK nodes")
+        with pytest.raises(LockTimeoutError):
+            await database.commit(statement, "a:1", lock_timeout_s=0.05)
+    assert (await database.commit(statement, "b:1"))[0]["address"] == "b:1"
+    assert list(await list_nodes(database)) == ["b:1"]

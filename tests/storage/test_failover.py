@@ -101,7 +101,7 @@ async def test_paused_primary_neither_blocks_connections_nor_answers_when_resume
 ):
     store = replicated_store
     writer, stale_reader = [await open_ranch() for _ in range(2)]
-    stale_reader.database._primary._heartbeats.cancel()  # It keeps its connections to the former primary.
+    stale_reader.database._finder.primary._heartbeats.cancel()  # It keeps its former primary.
     idle_reader = await open_ranch()
     await writer.save("cows", FENCE_A)
     primary_index = await store.database.find_primary()

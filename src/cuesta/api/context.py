@@ -1,11 +1,12 @@
 """What the node supplies to the API."""
 
 from contextlib import AbstractAsyncContextManager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Annotated
 
 from fastapi import Depends, Request
+from starlette.types import Scope
 
 from cuesta.api.event_polls import EventPolls
 from cuesta.api.live_view import LiveView
@@ -14,6 +15,7 @@ from cuesta.domain.clock import Clock
 from cuesta.service.overload import UploadSlots
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.service.settings import NodeSettings
+from cuesta.storage.connection.admission import WorkClass
 from cuesta.storage.connection.database import TIMEOUT_S, Database
 from cuesta.storage.ranches.transactions import RanchSnapshot, read_ranch
 
@@ -36,10 +38,16 @@ class ApiContext:
         return read_ranch(self.database, ranch_id, get_time, timeout_s, reuses_plans)
 
 
+def classify_request(scope: Scope) -> WorkClass:
+    if scope.get("is_urgent"):
+        return WorkClass.URGENT
+    return WorkClass.READ if scope["method"] in ("GET", "HEAD") else WorkClass.NORMAL
+
+
 # Dependencies are coroutines because FastAPI would run a plain function in a thread.
 async def get_context(request: Request) -> ApiContext:
     context: ApiContext = request.app.state.context
-    return context
+    return replace(context, database=context.database.create_view(classify_request(request.scope)))
 
 
 Context = Annotated[ApiContext, Depends(get_context)]

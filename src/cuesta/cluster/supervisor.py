@@ -22,7 +22,7 @@ from cuesta.deploy.credentials import Secrets
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import write_private_file
 
-CONNECTIONS_PER_NODE = 29  # A node's five processes have pools of 8 and 4 x 4, and a control connection each.
+CONNECTIONS_PER_NODE = 26  # A node's five processes have pools of 5 and 4 x 4, and a control connection each.
 SPARE_CONNECTION_COUNT = 20
 
 

@@ -143,18 +143,23 @@ class Node:
         self.live_view = OwnerView(ownership, ranches, peers, self.get_status, self._loop_monitor, clock)
         self._coordinator = coordinator.Coordinator(database, ownership, ranches, peers, self._loop_monitor)
         self._writes = periodic_writes.PeriodicWrites(
-            database, ranches, tasks, self._loop_monitor, self.clock
+            database.background, ranches, tasks, self._loop_monitor, self.clock
         )
         self._clock_corrections = clock_corrections.ClockCorrections(database, ranches, clock, self.clock)
         first_contacts = FirstContacts(database, ranches, tasks)
         self._contact_writes = contact_writes.ContactWrites(
             database, ranches, first_contacts, self._loop_monitor
         )
-        late_reports = LateReports(database, settings.fleet_key, self.clock, tasks)
+        late_reports = LateReports(database.urgent, settings.fleet_key, self.clock, tasks)
         receipts = Receipts(
-            database, settings.fleet_key, tasks, metrics, settings.batch_interval_s, self._contact_writes
+            database.urgent,
+            settings.fleet_key,
+            tasks,
+            metrics,
+            settings.batch_interval_s,
+            self._contact_writes,
         )
-        self._leases = leases.AirtimeLeases(database, ranches, ownership, tasks, self.clock)
+        self._leases = leases.AirtimeLeases(database.urgent, ranches, ownership, tasks, self.clock)
         self._followed_logs = FollowedLogs(ranches, self.network_server, tasks, self.clock)
         self._links = links.GatewayLinks(database, ranches, self._coordinator, self.clock)
         self.queue_writers: QueueWriters = QueueWriters(
@@ -199,7 +204,7 @@ class Node:
         database.add_change_listener(self.announce_change)
         networks.listeners.append(self._announce_networks)
         self._add_procedures()
-        self._health_monitor = RanchHealthMonitor(database, ranches, self.clock)
+        self._health_monitor = RanchHealthMonitor(database.background, ranches, self.clock)
         metrics.registry.register(self._health_monitor)
         metrics.registry.register(WebhookCollector(outcomes, self.connections))
         metrics.registry.register(
@@ -462,7 +467,7 @@ class Node:
     async def _measure_clock_skew(self) -> None:
         """Hand this node's ranches to its peers for as long as it does not know the time."""
         with suppress(StoreUnavailableError):
-            await self.clock.measure_skew(self.database)
+            await self.clock.measure_skew(self.database.urgent)
         fault = self.clock.find_fault()
         if bool(fault) != self._has_clock_fault:
             self._has_clock_fault = bool(fault)

@@ -56,7 +56,7 @@ MAX_AWAITED_QUEUE_UPDATES = 64
 MAX_CONTACT_DEFERRAL_S = 300.0  # This is one idle report interval, far below the limit for a silent collar.
 CONTACT_BACKLOG_TIME_S = 0.05  # After an overload, deferred contacts are written for a tenth of the time.
 MAX_BACKLOG_CONTACT_COUNT = 500_000  # A database outage adds two or three for each collar and hour.
-DELIVERY_POOL_SIZE = 8  # This counts database connections. Loads and rollout checks each use at most three.
+DELIVERY_POOL_SIZE = 5  # This counts database connections. Loads use at most three.
 
 # The following limits apply to the public API. While receipts wait this long for credit, their node runs one
 # read and one write at a time, apart from urgent requests.

@@ -98,7 +98,7 @@ class _Worker:
                 if self._pid:
                     os.kill(self._pid, signal.SIGKILL)
             raise
-        self._node.database.disk_full_at = max(self._node.database.disk_full_at, disk_full_at)
+        self._node.database.record_full_disk(disk_full_at)
 
     async def warm_up(self) -> None:
         await (await self._open_channel()).call("warm_up")
@@ -210,6 +210,7 @@ class WorkerPool:
                     if is_urgent
                     else nullcontext() as has_slot
                 ):
+                    scope["is_urgent"] = has_slot
                     worker = self._urgent_worker if has_slot else self._select_worker(ranch_id, scope)
                     await worker.relay_request(
                         ranch_id, scope, _Request(receive, send, arrival, clock_offset_s, [])

@@ -8,14 +8,17 @@ Only polls are exempt. Callers must not act on a row before its `read` or `write
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
+from copy import copy
+from functools import cached_property
 from math import inf
 from typing import Self
-from weakref import WeakSet, WeakValueDictionary
+from weakref import WeakValueDictionary
 
 import asyncpg
 
+from cuesta.storage.connection.admission import WorkClass
 from cuesta.storage.connection.discovery import PrimaryFinder
 from cuesta.storage.connection.preemption import (
     MARK_MAINTENANCE,
@@ -30,8 +33,10 @@ from cuesta.storage.connection.primary import (
     WRITE_WAL,
     Connection,
     Primary,
-    await_commit,
+    Settings,
     describe_error,
+    format_settings,
+    require_replication,
 )
 from cuesta.storage.connection.queues import WriteQueue, compute_queue_deadline
 from cuesta.storage.errors import (
@@ -47,32 +52,28 @@ __all__ = ["BULK_TIMEOUT_S", "Connection", "Database", "get_changed_ranch_ids", 
 
 TIMEOUT_S = 5.0  # This applies to a whole transaction, including the wait for a connection.
 BULK_TIMEOUT_S = 60.0  # This applies to transactions whose size is that of a ranch.
-RECONNECT_INTERVAL_S = 0.25
 DISK_FULL_DURATION_S = 120.0
 
 _TRANSACTION_TIMEOUT_MAJOR_VERSION = 17
+_CANCELLATION_TIME_S = 0.5  # The server's timeout ends the session, so it expires after the client's.
 # A plan outlives the growth of a table until the next ANALYZE, so it must not scan a small one.
-_REUSE_PLANS = "SET LOCAL plan_cache_mode = force_generic_plan; SET LOCAL enable_seqscan = off"
-_PLAN_EACH_STATEMENT = "SET LOCAL plan_cache_mode TO DEFAULT; SET LOCAL enable_seqscan TO DEFAULT"
+_REUSE_PLANS = {"plan_cache_mode": "force_generic_plan", "enable_seqscan": "off"}
 _DISABLE_TIMEOUTS = "SET LOCAL statement_timeout = 0; SET LOCAL idle_in_transaction_session_timeout = 0"
 
 _changed_ranch_ids: dict[Connection, set[str]] = {}  # This has an entry for each write in progress.
-# A single statement cannot choose how it is planned, so these sessions keep the settings of `_REUSE_PLANS`.
-_plan_reusing_connections: WeakSet[Connection] = WeakSet()
 
 
 class Database:
     """Connects on first use, and again after a failure. `url` may name several hosts, separated by commas.
 
-    Every method raises `StoreUnavailableError` when its timeout expires or the server fails.
+    Every method raises `StoreUnavailableError` when its timeout expires or the server fails. Its transactions
+    queue for a connection as `WorkClass.NORMAL`, and those of a view, such as `urgent`, in the view's class.
     """
 
     def __init__(self, url: str, pool_size: int = 8) -> None:
-        self.disk_full_at = -inf  # This is the monotonic time at which the server last reported a full disk.
+        self._work_class = WorkClass.NORMAL
+        # Views share the following objects, so no attribute may be reassigned.
         self._finder = PrimaryFinder(url, pool_size)
-        self._primary: Primary | None = None
-        self._discovery: asyncio.Task[Primary] | None = None
-        self._next_discovery_time = 0.0
         self._write_queues: WeakValueDictionary[str, WriteQueue] = WeakValueDictionary()
         self._change_listeners: list[Callable[[str], None]] = []
 
@@ -82,22 +83,59 @@ class Database:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
+    def create_view(self, work_class: WorkClass) -> Self:
+        view = copy(self)
+        view._work_class = work_class
+        return view
+
+    @cached_property
+    def urgent(self) -> Self:
+        return self.create_view(WorkClass.URGENT)
+
+    @cached_property
+    def background(self) -> Self:
+        return self.create_view(WorkClass.BACKGROUND)
+
+    @property
+    def is_throttled(self) -> bool:
+        """Return whether the primary is so slow that this class of work is paced, and should be deferred."""
+        return (primary := self._finder.primary) is not None and primary.admission.is_throttled(
+            self._work_class
+        )
+
+    @property
+    def queue_delay_s(self) -> float:
+        """Return how long the oldest transaction of this class has waited for a connection."""
+        return (
+            primary.admission.get_queue_delay_s(self._work_class)
+            if (primary := self._finder.primary)
+            else 0.0
+        )
+
+    @property
+    def round_trip_s(self) -> float:
+        """Return the network's part of the latest barrier, which a slow disk or standby does not change."""
+        return primary.round_trip_s if (primary := self._finder.primary) and primary.is_open else inf
+
+    @property
+    def disk_full_at(self) -> float:
+        """Return the monotonic time at which the server last reported a full disk."""
+        return self._finder.disk_full_at
+
     @property
     def is_disk_full(self) -> bool:
         """Reads, and writes that fit in existing pages, still succeed. So no success ends this state."""
         return time.monotonic() - self.disk_full_at < DISK_FULL_DURATION_S
+
+    def record_full_disk(self, reported_at: float) -> None:
+        self._finder.disk_full_at = max(self.disk_full_at, reported_at)
 
     def add_change_listener(self, listener: Callable[[str], None]) -> None:
         """Call `listener(ranch_id)` after a write of this object that may have changed the ranch."""
         self._change_listeners.append(listener)
 
     async def close(self) -> None:
-        if self._discovery:
-            self._discovery.cancel()
-            await asyncio.wait([self._discovery])
-        self._finder.close()
-        if self._primary:
-            self._primary.close()
+        await self._finder.close()
 
     async def can_commit(self) -> bool:
         """Run a barrier. It has its own connection, so a busy pool does not delay it."""
@@ -111,7 +149,7 @@ class Database:
     async def fetch(self, query: str, *arguments: object, reuses_plans: bool = False) -> list[asyncpg.Record]:
         """Run one read-only statement. `reuses_plans` is as in `write`."""
         async with self._use_primary(TIMEOUT_S) as primary:
-            async with _acquire_for_statement(primary, reuses_plans) as connection:
+            async with self._acquire_session(primary, reuses_plans) as connection:
                 rows = await connection.fetch(query, *arguments)
             await primary.wait_for_replication()
         return rows
@@ -123,31 +161,41 @@ class Database:
         """
         async with (
             self._use_primary(TIMEOUT_S) as primary,
-            _acquire_for_statement(primary, reuses_plans) as connection,
+            self._acquire_session(primary, reuses_plans) as connection,
         ):
             return await connection.fetch(query, *arguments)
 
-    async def commit(self, query: str, *arguments: object) -> list[asyncpg.Record]:
-        """Run one idempotent statement as a transaction, in one round trip and with a reused plan.
+    async def commit(
+        self,
+        statement: str,
+        *arguments: object,
+        reuses_plans: bool = True,
+        lock_timeout_s: float | None = None,
+    ) -> list[asyncpg.Record]:
+        """Run one idempotent statement as a transaction, in one round trip instead of three.
 
         Like a `write` with `is_poll`, it waits for the standby only if it has changed or locked a row.
         """
         async with (
             self._use_primary(TIMEOUT_S) as primary,
-            _acquire_for_statement(primary, True) as connection,
+            self._acquire_session(primary, reuses_plans, lock_timeout_s) as connection,
         ):
-            return await await_commit(connection, connection.fetch(query, *arguments))
+            with require_replication(connection):
+                return await connection.fetch(statement, *arguments)
 
     @asynccontextmanager
     async def read(
         self, timeout_s: float | None = TIMEOUT_S, reuses_plans: bool = False
     ) -> AsyncIterator[Connection]:
         """Run read-only statements on one snapshot. `reuses_plans` is as in `write`."""
+        statements = ["BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"]
+        settings = _build_settings(reuses_plans)
         async with self._use_primary(timeout_s) as primary:
-            async with _begin(primary, "REPEATABLE READ READ ONLY", timeout_s, reuses_plans) as connection:
+            async with _begin(primary, self._work_class, timeout_s, None, statements, settings) as connection:
                 yield connection
+                barrier = primary.schedule_barrier()  # It shares its round trip with the COMMIT.
                 await connection.execute("COMMIT")
-            await primary.wait_for_replication()
+            await primary.wait_for_replication(barrier)
 
     @asynccontextmanager
     async def write(
@@ -171,15 +219,15 @@ class Database:
         if lock_key and timeout_s:
             queue = self._write_queues.setdefault(f"{lock_key}/{priority}", WriteQueue())
             lock = queue.acquire(asyncio.get_running_loop().time(), timeout_s)
-        settings = list_priority_settings(priority)
-        if lock_timeout_s:
-            settings.append(f"SET LOCAL lock_timeout = '{lock_timeout_s:.3f}s'")
+        statements = ["BEGIN ISOLATION LEVEL READ COMMITTED", *list_priority_settings(priority)]
+        settings = _build_settings(reuses_plans, lock_timeout_s)
+        work_class = WorkClass.URGENT if priority == "urgent" else self._work_class
         is_commit_sent = False
         changed_ranch_ids: set[str] = set()
         try:
             async with (
                 self._use_primary(timeout_s) as primary,
-                _begin(primary, "READ COMMITTED", timeout_s, reuses_plans, lock, settings) as connection,
+                _begin(primary, work_class, timeout_s, lock, statements, settings) as connection,
             ):
                 _changed_ranch_ids[connection] = changed_ranch_ids
                 try:
@@ -194,8 +242,8 @@ class Database:
                 finally:
                     del _changed_ranch_ids[connection]
                 is_commit_sent = True
-                statement = "COMMIT" if is_poll else f"{WRITE_WAL}; COMMIT"
-                await await_commit(connection, connection.execute(statement))
+                with require_replication(connection):
+                    await connection.execute("COMMIT" if is_poll else f"{WRITE_WAL}; COMMIT")
         except StoreUnavailableError as error:
             if is_commit_sent:
                 raise OutcomeUnknownError(f"the outcome of the write is unknown: {error}") from error
@@ -209,7 +257,7 @@ class Database:
     async def _use_primary(self, timeout_s: float | None) -> AsyncIterator[Primary]:
         try:
             async with asyncio.timeout(timeout_s):
-                primary = await self._get_primary()
+                primary = await self._finder.get_primary()
                 # Maintenance has no timeout, and must survive a barrier that its own writes delay.
                 with primary.monitor_server() if (timeout_s or 0) > TIMEOUT_S else nullcontext():
                     yield primary
@@ -219,25 +267,14 @@ class Database:
             raise LockTimeoutError(f"the database is unavailable: {describe_error(error)}") from error
         except SERVER_ERRORS as error:
             if isinstance(error, asyncpg.DiskFullError):
-                self.disk_full_at = time.monotonic()
+                self.record_full_disk(time.monotonic())
             raise StoreUnavailableError(f"the database is unavailable: {describe_error(error)}") from error
 
-    async def _get_primary(self) -> Primary:
-        if self._primary and self._primary.is_open:
-            return self._primary
-        if self._discovery is None or self._discovery.done():
-            self._discovery = asyncio.create_task(self._replace_primary())
-            # Retrieve the exception even if every caller has timed out, so that asyncio does not log it.
-            self._discovery.add_done_callback(lambda task: task.cancelled() or task.exception())
-        return await asyncio.shield(self._discovery)
-
-    async def _replace_primary(self) -> Primary:
-        if self._primary:
-            self._primary.close()
-        await asyncio.sleep(max(0.0, self._next_discovery_time - time.monotonic()))
-        self._next_discovery_time = time.monotonic() + RECONNECT_INTERVAL_S
-        self._primary = await self._finder.find_primary()
-        return self._primary
+    def _acquire_session(
+        self, primary: Primary, reuses_plans: bool, lock_timeout_s: float | None = None
+    ) -> AbstractAsyncContextManager[Connection]:
+        settings = _build_settings(reuses_plans, lock_timeout_s)
+        return primary.acquire(self._work_class, compute_queue_deadline(TIMEOUT_S), settings)
 
 
 def get_changed_ranch_ids(connection: Connection) -> set[str]:
@@ -250,44 +287,37 @@ def get_changed_ranch_ids(connection: Connection) -> set[str]:
 
 async def set_plan_reuse(connection: Connection, reuses_plans: bool) -> None:
     """Change `reuses_plans` of `Database.write` for the rest of the transaction."""
-    await connection.execute(_REUSE_PLANS if reuses_plans else _PLAN_EACH_STATEMENT)
+    values = [(name, value if reuses_plans else "DEFAULT") for name, value in _REUSE_PLANS.items()]
+    await connection.execute("; ".join(f"SET LOCAL {name} = {value}" for name, value in values))
 
 
-@asynccontextmanager
-async def _acquire_for_statement(primary: Primary, reuses_plans: bool) -> AsyncIterator[Connection]:
-    async with primary.acquire(compute_queue_deadline(TIMEOUT_S)) as connection:
-        if reuses_plans and connection not in _plan_reusing_connections:
-            await connection.execute(_REUSE_PLANS.replace(" LOCAL", ""))
-            _plan_reusing_connections.add(connection)
-        elif not reuses_plans and connection in _plan_reusing_connections:
-            await connection.execute(_PLAN_EACH_STATEMENT.replace(" LOCAL", ""))
-            _plan_reusing_connections.remove(connection)
-        yield connection
+def _build_settings(reuses_plans: bool, lock_timeout_s: float | None = None) -> Settings:
+    lock_settings = {"lock_timeout": f"'{lock_timeout_s:.3f}s'"} if lock_timeout_s else {}
+    return _REUSE_PLANS | lock_settings if reuses_plans else lock_settings
 
 
 @asynccontextmanager
 async def _begin(
     primary: Primary,
-    isolation: str,
+    work_class: WorkClass,
     timeout_s: float | None,
-    reuses_plans: bool,
-    lock: AbstractAsyncContextManager[None] | None = None,
-    settings: Sequence[str] = (),
+    lock: AbstractAsyncContextManager[None] | None,
+    statements: list[str],
+    settings: Settings,
 ) -> AsyncIterator[Connection]:
     """Begin a transaction that the caller commits. A `RequestError` propagates only after a barrier.
 
-    A lock timeout keeps its connection. Such timeouts multiply under load, when a new one costs most.
+    `statements`, the first of which is BEGIN, and `settings` take one round trip together.
     """
     deadline = compute_queue_deadline(timeout_s)
-    async with lock or nullcontext(), primary.acquire(deadline) as connection:
-        statements = [f"BEGIN ISOLATION LEVEL {isolation}", *settings]
-        if reuses_plans != (connection in _plan_reusing_connections):
-            statements.append(_REUSE_PLANS if reuses_plans else _PLAN_EACH_STATEMENT)
+    async with lock or nullcontext(), primary.acquire(work_class, deadline) as connection:
+        if settings or not primary.has_default_settings(connection):
+            statements += format_settings(settings, "LOCAL")
         if not timeout_s:
             statements += _DISABLE_TIMEOUTS, MARK_MAINTENANCE
         elif connection.get_server_version().major >= _TRANSACTION_TIMEOUT_MAJOR_VERSION:
             # No other timeout ends the session of a node that is suspended between Parse and Bind.
-            statements.append(f"SET LOCAL transaction_timeout = '{timeout_s:.3f}s'")
+            statements.append(f"SET LOCAL transaction_timeout = '{timeout_s + _CANCELLATION_TIME_S:.3f}s'")
         await connection.execute("; ".join(statements))
         try:
             yield connection

@@ -1,7 +1,9 @@
 """Finds the primary among the hosts of a database URL."""
 
 import asyncio
+import time
 from contextlib import suppress
+from math import inf
 from urllib.parse import urlsplit
 
 import asyncpg
@@ -17,6 +19,7 @@ from cuesta.storage.connection.primary import (
 from cuesta.storage.errors import StoreUnavailableError
 
 RETRY_INTERVAL_S = 0.5
+RECONNECT_INTERVAL_S = 0.25
 STANDBY_IDLE_TIMEOUT_S = 2.0
 
 
@@ -39,17 +42,44 @@ class PrimaryFinder:
     """Polls each standby on one connection. New ones would take the CPU that a failover needs."""
 
     def __init__(self, url: str, pool_size: int) -> None:
+        self.primary: Primary | None = None  # This is the latest one, which may be closed.
+        self.disk_full_at = -inf  # This is the monotonic time at which a primary last reported a full disk.
+        self._discovery: asyncio.Task[Primary] | None = None
+        self._next_discovery_time = 0.0
         self._urls = split_hosts(url)
         self._pool_size = pool_size
         # Each connection is paired with its idle timer.
         self._standbys: dict[str, tuple[Connection, asyncio.TimerHandle]] = {}
 
-    def close(self) -> None:
+    async def close(self) -> None:
+        if self._discovery:
+            self._discovery.cancel()
+            await asyncio.wait([self._discovery])
+        if self.primary:
+            self.primary.close()
         for url in list(self._standbys):
             if connection := self._take_standby_connection(url):
                 connection.terminate()
 
-    async def find_primary(self) -> Primary:
+    async def get_primary(self) -> Primary:
+        """Return the open primary. Without one, concurrent callers share a search."""
+        if self.primary and self.primary.is_open:
+            return self.primary
+        if self._discovery is None or self._discovery.done():
+            self._discovery = asyncio.create_task(self._replace_primary())
+            # Retrieve the exception even if every caller has timed out, so that asyncio does not log it.
+            self._discovery.add_done_callback(lambda task: task.cancelled() or task.exception())
+        return await asyncio.shield(self._discovery)
+
+    async def _replace_primary(self) -> Primary:
+        if self.primary:
+            self.primary.close()
+        await asyncio.sleep(max(0.0, self._next_discovery_time - time.monotonic()))
+        self._next_discovery_time = time.monotonic() + RECONNECT_INTERVAL_S
+        self.primary = await self._find_primary()
+        return self.primary
+
+    async def _find_primary(self) -> Primary:
         """Try all hosts concurrently, and return the first that passes a barrier.
 
         A host that refuses is tried again until all have failed, so that a silent one hides no promotion.

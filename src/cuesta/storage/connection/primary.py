@@ -9,33 +9,43 @@ therefore cannot vouch for a read from before a restart of the server.
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Awaitable, Iterator
+from collections.abc import AsyncIterator, Iterator, Mapping
 from contextlib import asynccontextmanager, contextmanager, suppress
-from typing import TYPE_CHECKING, Any, TypeAlias, TypeVar
+from math import inf
+from typing import TYPE_CHECKING, Any, TypeAlias
 
 import asyncpg
 import msgspec
 
-from cuesta.storage.connection.queues import acquire_before
+from cuesta.storage.connection.admission import SAMPLE_INTERVAL_S, AdmissionQueue, Slot, WorkClass
 
 if TYPE_CHECKING:
     Connection: TypeAlias = asyncpg.Connection[asyncpg.Record]
 else:
     Connection = asyncpg.Connection
 
-Result = TypeVar("Result")
-
 CONNECT_TIMEOUT_S = 3.0
 BARRIER_TIMEOUT_S = 3.0
 CLOSE_TIMEOUT_S = 0.5
+ROLLBACK_TIMEOUT_S = 2.0
 HEARTBEAT_INTERVAL_S = 5.0
 IDLE_TIMEOUT_S = 60.0  # A connection that only a burst has needed is then closed.
 FULL_SERVER_RETRY_INTERVAL_S = 1.0
 # A transaction that writes no WAL commits without waiting for the standby.
 WRITE_WAL = "SELECT pg_logical_emit_message(true, 'cuesta', '')"
+# The row count is the commit's duration in ms, because asyncpg returns only the tag of a compound statement.
+BARRIER = f"""
+    BEGIN; {WRITE_WAL}; COMMIT;
+    SELECT FROM generate_series(
+        1, least(1e3 * date_part('epoch', clock_timestamp() - statement_timestamp()), 3e3)::integer
+    )
+"""
 # asyncpg looks up the unknown types of a statement in one query of 10 ms, however many they are.
 _ARRAY_ELEMENT_TYPES = "int4", "int8", "float8", "bytea", "jsonb", "record"
 _SELECT_ARRAY_TYPES = "SELECT " + ", ".join(f"NULL::{name}[]" for name in _ARRAY_ELEMENT_TYPES)
+
+_CHANGED_SETTINGS = "plan_cache_mode", "enable_seqscan", "lock_timeout"
+Settings = Mapping[str, str]  # The keys are among `_CHANGED_SETTINGS`, and the values are SQL literals.
 
 # These errors describe the server or the network, and not the statement. TimeoutError is an OSError.
 SERVER_ERRORS = (
@@ -59,7 +69,7 @@ _SERVER_SETTINGS = {
     # with migration 0002_plan_model, where no node of release 0.1.0 finds them.
     "search_path": "cuesta_2, cuesta",
     "synchronous_commit": "on",
-    "client_min_messages": "warning",  # `await_commit` depends on a warning.
+    "client_min_messages": "warning",  # `require_replication` depends on a warning.
     # These four release the locks of a paused or partitioned node, and the backends that wait for them.
     "idle_in_transaction_session_timeout": "4s",
     "tcp_user_timeout": "10s",
@@ -71,8 +81,9 @@ _SERVER_SETTINGS = {
 }
 
 
-async def await_commit(connection: Connection, statement: Awaitable[Result]) -> Result:
-    """Await a `statement` of `connection` that commits. Raise ConnectionError if it may be unreplicated.
+@contextmanager
+def require_replication(connection: Connection) -> Iterator[None]:
+    """Enclose a statement that commits. Raise ConnectionError if the commit may be unreplicated.
 
     PostgreSQL reports success, with only a warning, if the wait for the standby is cancelled.
     """
@@ -82,11 +93,17 @@ async def await_commit(connection: Connection, statement: Awaitable[Result]) -> 
         messages.append(message)
 
     connection.add_log_listener(record_message)
-    result = await statement
-    connection.remove_log_listener(record_message)
+    try:
+        yield
+    finally:
+        connection.remove_log_listener(record_message)
     if any(message.server_source_function == "SyncRepWaitForLSN" for message in messages):
         raise ConnectionError("the wait for synchronous replication was cancelled")
-    return result
+
+
+def format_settings(settings: Settings, scope: str) -> list[str]:
+    """Return the statements that change `_CHANGED_SETTINGS` to `settings`, or else to their defaults."""
+    return [f"SET {scope} {name} = {settings.get(name, 'DEFAULT')}" for name in _CHANGED_SETTINGS]
 
 
 def describe_error(error: BaseException) -> str:
@@ -99,8 +116,11 @@ class Primary:
     def __init__(self, url: str, control: Connection, pool_size: int) -> None:
         self.url = url
         self._control = control
-        self._slots = asyncio.Semaphore(pool_size)
-        self._connections: set[Connection] = set()
+        # This is the time of the latest barrier, less the part that the server spent on it.
+        self.round_trip_s = inf
+        self.admission = AdmissionQueue(pool_size)
+        self._connections: dict[Connection, Settings | None] = {}  # None stands for unknown settings.
+        self._rollbacks: set[asyncio.Task[None]] = set()
         self._idle: list[tuple[Connection, float]] = []  # Each has the time of its latest use.
         self._connection_released = asyncio.Event()
         self._server_full_until = 0.0
@@ -119,36 +139,74 @@ class Primary:
             connection.terminate()
 
     @asynccontextmanager
-    async def acquire(self, queue_deadline: float | None) -> AsyncIterator[Connection]:
-        """Lend a connection. After an exception it is discarded, and a barrier tests the server."""
-        async with acquire_before(self._slots, queue_deadline):
-            if not self.is_open:
-                raise ConnectionError(self._failure)
-            connection = None
-            try:
-                connection = await self._obtain_connection()
-                if connection not in self._connections:
-                    self._connections.add(connection)
-                    await connection.fetch(_SELECT_ARRAY_TYPES)
-                yield connection
-                if self.is_open:
-                    self._idle.append((connection, time.monotonic()))
-                    connection = None
-            except BaseException as error:
-                self._schedule_barrier()
-                # asyncpg raises AttributeError if `close` terminates a connection between Parse and Bind.
-                if isinstance(error, AttributeError) and not self.is_open:
-                    raise ConnectionError(self._failure) from error
-                raise
-            finally:
-                if connection is not None:
-                    self._connections.discard(connection)
-                    connection.terminate()
-                self._connection_released.set()
+    async def acquire(
+        self, work_class: WorkClass, queue_deadline: float | None, settings: Settings | None = None
+    ) -> AsyncIterator[Connection]:
+        """Lend a connection. After an exception it is rolled back, and a barrier tests the server.
 
-    async def wait_for_replication(self) -> None:
-        """Wait for a barrier that starts after this call. Concurrent callers share one."""
-        if not await asyncio.shield(self._schedule_barrier()):
+        The session then has `settings`. Without them, it keeps those of its previous use.
+        """
+        slot = await self.admission.acquire(work_class, queue_deadline)
+        connection = None
+        try:
+            connection = await self._obtain_connection(settings or {})
+            await self._configure_session(connection, settings)
+            yield connection
+        except BaseException as error:
+            self.schedule_barrier()
+            rollback = asyncio.create_task(self._roll_back(slot, connection))
+            self._rollbacks.add(rollback)
+            rollback.add_done_callback(self._rollbacks.discard)
+            # asyncpg raises AttributeError if `close` terminates a connection between Parse and Bind.
+            if isinstance(error, AttributeError) and not self.is_open:
+                raise ConnectionError(self._failure) from error
+            raise
+        self._release(slot, connection, is_reusable=True)
+        if (
+            time.monotonic() - self.admission.sampled_at > SAMPLE_INTERVAL_S
+            and not self._barrier_lock.locked()
+        ):
+            self.schedule_barrier()
+
+    async def _configure_session(self, connection: Connection, settings: Settings | None) -> None:
+        if connection not in self._connections:
+            self._connections[connection] = {}
+            await connection.fetch(_SELECT_ARRAY_TYPES)
+        if settings is not None and settings != self._connections[connection]:
+            self._connections[connection] = None
+            await connection.execute("; ".join(format_settings(settings, "SESSION")))
+            self._connections[connection] = settings
+
+    def has_default_settings(self, connection: Connection) -> bool:
+        return self._connections[connection] == {}
+
+    async def _roll_back(self, slot: Slot, connection: Connection | None) -> None:
+        """A new connection costs the server a process, a handshake and every plan, just when it is slow.
+
+        asyncpg has cancelled a statement that was interrupted, and runs the next one only after its end.
+        """
+        is_reusable = False
+        try:
+            with suppress(*SERVER_ERRORS, asyncpg.PostgresError):
+                if connection:
+                    async with asyncio.timeout(ROLLBACK_TIMEOUT_S):
+                        await connection.execute("ROLLBACK")
+                    is_reusable = True
+        finally:
+            self._release(slot, connection, is_reusable)
+
+    def _release(self, slot: Slot, connection: Connection | None, is_reusable: bool) -> None:
+        if connection and is_reusable and self.is_open:
+            self._idle.append((connection, time.monotonic()))
+        elif connection:
+            self._connections.pop(connection, None)
+            connection.terminate()
+        self._connection_released.set()
+        self.admission.release(slot)
+
+    async def wait_for_replication(self, barrier: asyncio.Task[bool] | None = None) -> None:
+        """Wait for `barrier`, or else for one that starts after this call. Concurrent callers share one."""
+        if not await asyncio.shield(barrier or self.schedule_barrier()):
             raise ConnectionError(self._failure)
 
     @contextmanager
@@ -158,7 +216,7 @@ class Primary:
 
         def run_barrier() -> None:
             nonlocal timer
-            self._schedule_barrier()
+            self.schedule_barrier()
             timer = loop.call_later(HEARTBEAT_INTERVAL_S, run_barrier)
 
         loop = asyncio.get_running_loop()
@@ -174,18 +232,21 @@ class Primary:
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
             self._close_unused_connections()
             with suppress(*SERVER_ERRORS, asyncpg.PostgresError):  # `acquire` then runs a barrier.
-                async with asyncio.timeout(BARRIER_TIMEOUT_S), self.acquire(None) as connection:
+                async with (
+                    asyncio.timeout(BARRIER_TIMEOUT_S),
+                    self.acquire(WorkClass.URGENT, None) as connection,
+                ):
                     await connection.execute("SELECT")
 
     def _close_unused_connections(self) -> None:
         while len(self._idle) > 1 and time.monotonic() - self._idle[0][1] > IDLE_TIMEOUT_S:
             connection, _ = self._idle.pop(0)
-            self._connections.remove(connection)
+            del self._connections[connection]
             connection.terminate()
 
-    async def _obtain_connection(self) -> Connection:
+    async def _obtain_connection(self, settings: Settings) -> Connection:
         """While the server refuses further connections, the pool shares those that it has."""
-        while (connection := self._take_idle_connection()) is None:
+        while (connection := self._take_idle_connection(settings)) is None:
             if not self.is_open:
                 raise ConnectionError(self._failure)
             if self._connections and time.monotonic() < self._server_full_until:
@@ -202,14 +263,16 @@ class Primary:
                 self._server_full_until = time.monotonic() + FULL_SERVER_RETRY_INTERVAL_S
         return connection
 
-    def _take_idle_connection(self) -> Connection | None:
-        while self._idle:
-            if not (connection := self._idle.pop()[0]).is_closed():
+    def _take_idle_connection(self, settings: Settings) -> Connection | None:
+        """Prefer one that has `settings`, and then the latest, so that the others can be closed."""
+        while idle := self._idle:
+            indexes = [index for index, entry in enumerate(idle) if self._connections[entry[0]] == settings]
+            if not (connection := idle.pop(max(indexes, default=-1))[0]).is_closed():
                 return connection
-            self._connections.remove(connection)
+            del self._connections[connection]
         return None
 
-    def _schedule_barrier(self) -> asyncio.Task[bool]:
+    def schedule_barrier(self) -> asyncio.Task[bool]:
         if self._next_barrier is None:
             self._next_barrier = asyncio.create_task(self._run_barrier())
         return self._next_barrier
@@ -217,9 +280,11 @@ class Primary:
     async def _run_barrier(self) -> bool:
         async with self._barrier_lock:
             self._next_barrier = None
+            started_at = time.monotonic()
             try:
                 async with asyncio.timeout(BARRIER_TIMEOUT_S):
-                    await await_commit(self._control, self._control.execute(WRITE_WAL))
+                    with require_replication(self._control):
+                        tag = await self._control.execute(BARRIER)
             except SERVER_ERRORS as error:
                 self._failure = f"replication barrier failed: {describe_error(error)}"
                 # A graceful close cancels the wait. Otherwise each attempt would occupy one of the
@@ -228,6 +293,9 @@ class Primary:
                     await asyncio.wait_for(self._control.close(), CLOSE_TIMEOUT_S)
                 self.close()
                 return False
+            commit_time_s = int(tag.removeprefix("SELECT ")) / 1000
+            self.admission.record_commit_time(commit_time_s)
+            self.round_trip_s = max(time.monotonic() - started_at - commit_time_s, 0.0)
             return True
 
 

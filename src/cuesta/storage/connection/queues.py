@@ -14,24 +14,8 @@ def compute_queue_deadline(timeout_s: float | None) -> float | None:
     return asyncio.get_running_loop().time() + MAX_QUEUE_FRACTION * timeout_s if timeout_s else None
 
 
-@asynccontextmanager
-async def acquire_before(
-    lock: asyncio.Lock | asyncio.Semaphore, deadline: float | None
-) -> AsyncIterator[None]:
-    """Hold `lock`, or raise TimeoutError if it is not free by `deadline` on the event loop's clock."""
-    async with asyncio.timeout_at(deadline):
-        await lock.acquire()
-    try:
-        yield
-    finally:
-        lock.release()
-
-
 class WriteQueue:
-    """Serializes transactions. After a timeout, it refuses all that have already waited.
-
-    A timeout discards the connection with its prepared statements, so the successor needs even more time.
-    """
+    """Serializes transactions. After a timeout it refuses all that have waited, since they have less time."""
 
     def __init__(self) -> None:
         self._lock = asyncio.Lock()
@@ -42,10 +26,14 @@ class WriteQueue:
         """`started_at` is the start of the transaction's timeout, on the event loop's clock."""
         loop = asyncio.get_running_loop()
         margin_s = MAX_QUEUE_FRACTION_AFTER_TIMEOUT * timeout_s
-        async with acquire_before(self._lock, started_at + MAX_QUEUE_FRACTION * timeout_s):
+        async with asyncio.timeout_at(started_at + MAX_QUEUE_FRACTION * timeout_s):
+            await self._lock.acquire()
+        try:
             if self._has_timed_out and loop.time() - started_at > margin_s:
                 raise TimeoutError
             try:
                 yield
             finally:
                 self._has_timed_out = loop.time() - started_at > timeout_s - margin_s
+        finally:
+            self._lock.release()
