@@ -18,7 +18,9 @@ from cuesta.integrations.errors import (
     RateLimitedError,
 )
 from cuesta.integrations.multicast_client import MulticastClient
+from cuesta.lorawan.concentrator_counter import shift_context
 from cuesta.lorawan.events import Uplink
+from cuesta.lorawan.multicast import GatewayTiming
 from cuesta.lorawan.regions import EU868
 from cuesta.simulator.run.gateway_broker import serve_gateway_broker
 from cuesta.simulator.run.queue_api import serve_queue_api
@@ -93,6 +95,16 @@ async def test_refusal_of_a_gateway_is_raised():
     async with connect_client(group) as client:
         with pytest.raises(NetworkServerError, match="GPS_UNLOCKED"):
             await client.send_frame("ranch", group.build_frame(group.advance_to_windows()[0]))
+
+
+async def test_command_is_timed_by_the_context_of_an_uplink():
+    group = SimulatedGroup("network_server.dialect=chirpstack", "network_server.gateway_gps_fraction=0")
+    frame = group.build_frame(group.advance_to_windows()[0])
+    uplink = group.driver.select_events(Uplink)[-1]
+    context = shift_context(uplink.receptions[0].context, frame.transmit_at - 1 - uplink.received_at)
+    async with connect_client(group) as client:
+        await client.send_frame("ranch", replace(frame, timing=GatewayTiming(context=context)))
+    assert group.list_enforced_versions() == [1] * MEMBER_COUNT
 
 
 async def test_missing_broker_and_wrong_password_are_unsupported():

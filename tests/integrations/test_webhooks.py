@@ -15,6 +15,7 @@ from cuesta.integrations.chirpstack.webhook import parse_webhook as parse_chirps
 from cuesta.integrations.errors import WebhookError
 from cuesta.integrations.tts.webhook import parse_webhook as parse_tts_body
 from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, FailureKind, Join, PathRank, Reception, Uplink
+from cuesta.protocol.v3.report import REPORT_PORT
 
 CAPTURED = json.loads(Path(__file__).with_name("captured_webhooks.json").read_text())
 TTS, CHIRPSTACK = CAPTURED["tts"], CAPTURED["chirpstack"]
@@ -76,6 +77,23 @@ def test_tts_uplink_has_network_server_time_and_defaults_omitted_snr():
         [reception],
         TTS["uplink_message"]["end_device_ids"]["dev_addr"],
     )
+
+
+def test_tts_report_of_protocol_3_has_the_servers_estimate_of_the_gateway_time():
+    message = change_field(TTS["uplink_message"], "uplink_message.f_port", REPORT_PORT)
+    (metadata,) = message["uplink_message"]["rx_metadata"]
+    metadata["received_at"] = "2027-01-08T02:57:06.892162742Z"  # The token has 06.932 s.
+    (reception,) = parse_tts(message).receptions
+    assert reception.context == metadata["timestamp"].to_bytes(4)
+    assert (reception.round_trip_s, reception.gateway_time) == pytest.approx((0.08, 1799377026.972), abs=1e-3)
+
+
+@pytest.mark.parametrize("token", ["", "not base64", "/////w==", 7])
+def test_tts_token_of_an_unknown_form_gives_no_timing(token):
+    message = change_field(TTS["uplink_message"], "uplink_message.f_port", REPORT_PORT)
+    message["uplink_message"]["rx_metadata"][0]["uplink_token"] = token
+    (reception,) = parse_tts(message).receptions
+    assert (reception.context, reception.gateway_time) == (b"", 0)
 
 
 def test_tts_uplink_without_counter_port_or_payload():

@@ -31,7 +31,8 @@ def test_first_burst_after_a_loss_of_gps_time_gets_unicast(dialect):
 
 def test_members_leave_a_group_that_no_gateway_can_serve(two_groups):
     herd = Herd().advance(SETTLED_S - 1000)
-    remove_gps(herd)
+    for gateway in herd.run.cell._radio.gateways.values():
+        gateway.role = "packet_broker"
     assert all(herd.advance(SETTLED_S).list_labels())
     assert not any(herd.advance(-1).list_labels())
 

@@ -129,7 +129,7 @@ def test_herd_gets_its_fence_within_one_cycle_from_a_few_frames(override):
 @pytest.mark.parametrize(
     ("overrides", "options"),
     [
-        (["network_server.gateway_gps_fraction=0"], {}),
+        (['network_server.gateway_roles=["packet_broker"]'], {}),
         (["collar.invalid_clock_fraction=1"], {}),
         ([], {"group_delivery": False}),
         ([], {"rx1_delay_s": 15}),

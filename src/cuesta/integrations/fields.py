@@ -12,6 +12,8 @@ from cuesta.integrations.errors import WebhookError
 from cuesta.lorawan.events import Location
 
 Eui = Annotated[str, Meta(pattern=r"\A[0-9A-Fa-f]{16}\Z")]
+TIMED_UPLINK_PORT = 11  # Members of groups report on this port, and only their uplinks calibrate a gateway.
+
 Timestamp = Annotated[datetime, Meta(tz=True)]
 Uint32 = Annotated[int, Meta(ge=0, lt=2**32)]
 Port = Annotated[int, Meta(ge=0, le=255)]

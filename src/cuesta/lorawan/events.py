@@ -44,6 +44,11 @@ class Reception(Struct, gc=False, array_like=True):
     has_gps_time: bool = False  # The gateway then accepts an absolute time, which may still be inexact.
     # This value is derived. RSSI measures signal plus noise, and this omits the noise to within 1 dB.
     signal_dbm: float = 0.0
+    # Only uplinks of protocol 3 have the remaining fields.
+    # A frame that is requested for this absolute time would start at the end of the uplink. 0 if unknown.
+    gateway_time: float = 0.0
+    context: bytes = b""  # A gateway without GPS time has this. See `concentrator_counter`.
+    round_trip_s: float = 0.0  # The median round trip to the gateway, if the server estimates its time.
 
     def __post_init__(self) -> None:
         self.gateway_id, self.location = _intern_gateway(self.gateway_id, self.location)

@@ -36,6 +36,13 @@ class MulticastSession(Struct, frozen=True):
         return f"MulticastSession(address={self.address:08X}, channel={self.channel})"
 
 
+class GatewayTiming(Struct, frozen=True):
+    """How a gateway is told a frame's time."""
+
+    offset_s: float = 0.0  # The absolute time that is requested exceeds the true time by this much.
+    context: bytes = b""  # If set, the frame starts CONTEXT_DELAY_S after it, and no time is requested.
+
+
 class MulticastFrame(Struct, frozen=True):
     """Each of `gateway_ids` transmits it. `frame_counter` must exceed that of the session's last frame."""
 
@@ -48,6 +55,11 @@ class MulticastFrame(Struct, frozen=True):
     # A failure event returns these two. The DevEUI is a member's, and routes the event to the ranch's owner.
     downlink_id: int = 0
     dev_eui: str = ""
+    timing: GatewayTiming = GatewayTiming()
+
+    @property
+    def requested_time(self) -> float:
+        return round(self.transmit_at + self.timing.offset_s, 3)
 
     @property
     def nonce(self) -> FrameNonce:

@@ -44,7 +44,7 @@ from cuesta.reconciler.downlinks.server_events import ServerEvents
 from cuesta.reconciler.downlinks.tracker import DownlinkTracker
 from cuesta.reconciler.estimates.estimator import CompletionEstimator
 from cuesta.reconciler.estimates.model import Estimate
-from cuesta.reconciler.groups.coordinator import GroupCoordinator
+from cuesta.reconciler.groups.coordinator import KEEP_ALIVE_PAYLOAD, GroupCoordinator
 from cuesta.reconciler.links.survey import LinkSurvey, RanchSurvey
 from cuesta.reconciler.scheduling.dispatcher import Dispatcher
 from cuesta.reconciler.settings import DeliverySettings
@@ -388,6 +388,8 @@ class RanchReconciler:
             return
         elif setup and self._dispatcher.offer_idle_payload(collar, uplink, setup):
             self.groups.record_setup(uplink.dev_eui, now)
+        elif has_groups and self.groups.needs_keep_alive(collar, now):
+            self._dispatcher.offer_idle_payload(collar, uplink, KEEP_ALIVE_PAYLOAD)
         if delivery is None:
             return
         if has_groups and self.groups.take_delivery(delivery, now):

@@ -88,7 +88,7 @@ def test_frame_without_gps_is_early_by_about_one_round_trip(delay_s):
         NO_GPS, "network_server.basics_station=true", f"network_server.backhaul_delay_s={delay_s}"
     )
     errors_s = [measure_timing_error(group) for _ in range(100)]
-    assert max(errors_s) < -2 * delay_s - 0.04
+    assert max(errors_s) < -2 * delay_s - 0.02  # The median is that of the last 20 round trips.
     assert fmean(errors_s) == pytest.approx(-2 * delay_s - 0.092, abs=0.015)
     assert stdev(errors_s) == pytest.approx(0.05, abs=0.02)
 

@@ -14,6 +14,7 @@ from google.protobuf.message import DecodeError
 from cuesta.integrations.broker_address import parse_broker_url
 from cuesta.integrations.chirpstack.broker import BrokerConnection
 from cuesta.integrations.errors import NetworkServerError
+from cuesta.lorawan.concentrator_counter import CONTEXT_DELAY_S
 from cuesta.lorawan.gps_time import convert_unix_to_gps_s
 from cuesta.lorawan.multicast import MulticastFrame, MulticastSession
 from cuesta.lorawan.regions import Region
@@ -77,8 +78,12 @@ class ChirpStackMulticastApi:
         lora.bandwidth = data_rate.bandwidth_hz
         lora.code_rate = gw.CR_4_5
         lora.polarization_inversion = True
-        gps_time_ms = round(1000 * convert_unix_to_gps_s(frame.transmit_at))
-        settings.timing.gps_epoch.time_since_gps_epoch.FromMilliseconds(gps_time_ms)
+        if frame.timing.context:
+            settings.context = frame.timing.context
+            settings.timing.delay.delay.FromSeconds(CONTEXT_DELAY_S)
+        else:
+            gps_time_ms = round(1000 * convert_unix_to_gps_s(frame.requested_time))
+            settings.timing.gps_epoch.time_since_gps_epoch.FromMilliseconds(gps_time_ms)
         return command
 
     def _handle_acknowledgement(self, payload: bytes) -> None:

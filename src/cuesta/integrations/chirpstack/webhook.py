@@ -17,6 +17,7 @@ from msgspec import Struct
 from cuesta.integrations import fields
 from cuesta.integrations.chirpstack.queue_items import get_item_id
 from cuesta.integrations.errors import WebhookError
+from cuesta.lorawan.concentrator_counter import CONTEXT_LENGTHS
 from cuesta.lorawan.events import (
     DownlinkFailed,
     DownlinkSent,
@@ -26,6 +27,7 @@ from cuesta.lorawan.events import (
     Reception,
     Uplink,
 )
+from cuesta.lorawan.gps_time import convert_gps_to_unix_s
 
 _PROTOBUF_CONTENT_TYPE = b"application/octet-stream"
 _FAILURE_KINDS = {
@@ -68,19 +70,22 @@ class _RxInfo(_Message, frozen=True):
     gateway_id: str = ""
     ns_time: fields.Timestamp | None = None  # This field is absent from a roaming partner's reception.
     time_since_gps_epoch: str | None = None
+    context: bytes = b""
     rssi: fields.Decibels = 0.0
     snr: fields.Decibels = 0.0
     location: fields.GatewayLocation | None = None
 
-    def to_reception(self) -> Reception:
+    def to_reception(self, port: int) -> Reception:
         gateway_id, location = fields.convert_gateway(self.gateway_id or _UNNAMED_GATEWAY_ID, self.location)
-        return Reception(
-            gateway_id,
-            self.rssi,
-            self.snr,
-            location=location,
-            has_gps_time=self.time_since_gps_epoch is not None,
-        )
+        reception = Reception(gateway_id, self.rssi, self.snr, location=location)
+        reception.has_gps_time = self.time_since_gps_epoch is not None
+        if port != fields.TIMED_UPLINK_PORT:  # Only the uplinks of group members need the timing fields.
+            return reception
+        if self.time_since_gps_epoch is not None:
+            reception.gateway_time = convert_gps_to_unix_s(float(self.time_since_gps_epoch.removesuffix("s")))
+        elif self.ns_time and len(self.context) in CONTEXT_LENGTHS:  # A mesh relay's context is no counter.
+            reception.context = self.context
+        return reception
 
 
 class _UplinkEvent(_Message, frozen=True):
@@ -105,7 +110,7 @@ class _UplinkEvent(_Message, frozen=True):
             self.tx_info.frequency,
             lora.spreading_factor,
             lora.bandwidth,
-            [info.to_reception() for info in self.rx_info],
+            [info.to_reception(self.f_port) for info in self.rx_info],
             self.dev_addr,
             has_gateway_time=bool(self.rx_info) and not any(info.ns_time for info in self.rx_info),
         )
@@ -194,6 +199,7 @@ def _read_uplink(body: bytes) -> dict[str, Any]:
                     if info.HasField("time_since_gps_epoch")
                     else None
                 ),
+                "context": info.context,
                 "rssi": info.rssi,
                 "snr": info.snr,
                 "location": {"longitude": info.location.longitude, "latitude": info.location.latitude},

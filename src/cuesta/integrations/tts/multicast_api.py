@@ -78,7 +78,7 @@ class TtsMulticastApi:
             "correlation_ids": list_group_correlation_ids(frame.downlink_id, frame.dev_eui),
             "class_b_c": {
                 "gateways": gateways,
-                "absolute_time": datetime.fromtimestamp(round(frame.transmit_at, 3), UTC),
+                "absolute_time": datetime.fromtimestamp(frame.requested_time, UTC),
             },
         }
         with _explain_missing_rights():

@@ -8,11 +8,12 @@ import re
 from sys import intern
 
 import msgspec
-from msgspec import Struct
+from msgspec import Raw, Struct
 
 from cuesta.integrations import fields
 from cuesta.integrations.errors import WebhookError
 from cuesta.integrations.tts.correlation import find_downlink_id, find_member_dev_eui
+from cuesta.integrations.tts.gateway_timing import add_timing
 from cuesta.lorawan.events import (
     DownlinkFailed,
     DownlinkSent,
@@ -23,6 +24,8 @@ from cuesta.lorawan.events import (
     Reception,
     Uplink,
 )
+
+_NULL = Raw(b"null")
 
 
 class _Message(Struct, frozen=True, gc=False):
@@ -61,7 +64,10 @@ class _RxMetadata(_Message, frozen=True):
     channel_rssi: fields.Decibels = 0.0
     snr: fields.Decibels = 0.0
     location: fields.GatewayLocation | None = None
-    gps_time: str | None = None
+    # These three stay encoded, because only the uplinks of group members need them.
+    gps_time: Raw = _NULL
+    uplink_token: Raw = _NULL
+    received_at: Raw = _NULL
     downlink_path_constraint: str | int = 0
     packet_broker: _PacketBroker | None = None
     relay: _Relay | None = None
@@ -171,7 +177,7 @@ def parse_webhook(body: bytes, content_type: bytes, query: bytes) -> NetworkEven
             uplink.settings.frequency,
             lora.spreading_factor,
             lora.bandwidth,
-            [_convert_reception(metadata) for metadata in uplink.rx_metadata],
+            [_convert_reception(metadata, uplink.f_port) for metadata in uplink.rx_metadata],
             uplink.session_key_id + ids.dev_addr,
         )
     if (item := message.downlink_sent) is not None:
@@ -202,15 +208,17 @@ def _convert_failure(
     )
 
 
-def _convert_reception(metadata: _RxMetadata) -> Reception:
+def _convert_reception(metadata: _RxMetadata, port: int) -> Reception:
     gateway_id, location = fields.convert_gateway(metadata.gateway_ids.gateway_id, metadata.location)
     rank = _CONSTRAINT_RANKS.get(metadata.downlink_path_constraint, _DEFAULT_RANK)
     if forwarder := metadata.packet_broker or metadata.relay:
         gateway_id = intern(_build_forwarder_id(forwarder))
         rank = min(rank, PathRank.FORWARDED)
     rssi_dbm = metadata.channel_rssi or metadata.rssi
-    has_gps_time = metadata.gps_time is not None
-    return Reception(gateway_id, rssi_dbm, metadata.snr, rank, location, has_gps_time)
+    reception = Reception(gateway_id, rssi_dbm, metadata.snr, rank, location, metadata.gps_time != _NULL)
+    if port == fields.TIMED_UPLINK_PORT and not forwarder:
+        add_timing(reception, metadata.gps_time, metadata.uplink_token, metadata.received_at)
+    return reception
 
 
 def _build_forwarder_id(forwarder: _PacketBroker | _Relay) -> str:

@@ -11,6 +11,7 @@ from cuesta.lorawan.duty_cycle import MINUTE_S
 from cuesta.lorawan.events import Location, Reception
 from cuesta.lorawan.regions import RX2_OFFSET_S, SubBand
 from cuesta.reconciler.airtime.downlink_limit import DownlinkLimitEstimator
+from cuesta.reconciler.airtime.gateway_clock import GatewayClock
 from cuesta.reconciler.airtime.group_frame_support import GroupFrameSupport
 from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.airtime.transmit_schedule import Frame, TransmitSchedule
@@ -57,7 +58,7 @@ class Gateway:
         # This is the interval between fragments, if only the duty cycle limits them.
         self.duty_cycle_interval_s = RecentMean(0.0)
         self.expected_uplinks = ExpectedUplinks()
-        self.group_frames = GroupFrameSupport()
+        self.group_frames = GroupFrameSupport(GatewayClock(self.schedule, settings.basics_station))
         self.last_enqueue_at = 0.0  # This is the latest enqueue time of the items that are delayed for RX2.
         self.last_booked_slot_at = 0.0  # This is the latest time at which a collar has been told to report.
         self._settings = settings
@@ -219,7 +220,7 @@ class RanchGateways(dict[str, GatewayLink]):
                     self.heard_count += 1
                 link.last_seen_at = link.gateway.last_seen_at = now
                 link.gateway.location = reception.location
-                link.gateway.group_frames.has_gps_time = reception.has_gps_time
+                link.gateway.group_frames.clock.record_reception(reception, now)
         if receptions:
             link = self[receptions[0].gateway_id]
             link.last_preferred_at = now

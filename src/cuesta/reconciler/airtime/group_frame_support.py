@@ -1,9 +1,8 @@
-"""Whether a gateway can transmit group frames at their time, as far as its latest events show.
-
-GPS time in an uplink proves no receiver: Basics Station also reports a time that it has from its server.
-"""
+"""Whether a gateway can transmit group frames at their time, as far as its latest events show."""
 
 from msgspec import Struct
+
+from cuesta.reconciler.airtime.gateway_clock import GatewayClock
 
 # Fewer refusals, or refusals within a shorter time, are usually conflicts with other downlinks.
 _MAX_REFUSAL_COUNT = 3
@@ -16,7 +15,7 @@ _INEXACT_TIME_BLOCK_S = 86_400.0
 
 
 class GroupFrameSupport(Struct, gc=False):
-    has_gps_time: bool = False  # The gateway's latest reception had GPS time.
+    clock: GatewayClock
     _blocked_until: float = 0.0
     _refusal_count: int = 0  # This counts consecutive frames.
     _first_refusal_at: float = 0.0
@@ -24,7 +23,10 @@ class GroupFrameSupport(Struct, gc=False):
     _failed_frame_ids: frozenset[int] = frozenset()
 
     def is_available(self, now: float) -> bool:
-        return self.has_gps_time and now >= self._blocked_until
+        return self.clock.has_time_source and now >= self._blocked_until
+
+    def needs_keep_alive(self, now: float) -> bool:
+        return self.clock.needs_keep_alive(now, self._first_refusal_at)
 
     def record_submission(self, is_refused: bool, now: float) -> None:
         self._refusal_count = self._refusal_count + 1 if is_refused else 0

@@ -31,6 +31,9 @@ class TransmitSchedule:
     def set_off_times(self, has_off_times: bool) -> None:
         self._history_s = HOUR_S if has_off_times else _RATE_INTERVAL_S
 
+    def extend_history(self, duration_s: float) -> None:
+        self._history_s = max(self._history_s, duration_s)
+
     def add_frame(self, frame: Frame) -> None:
         if frame.is_multicast:
             self.last_group_frame_at = max(self.last_group_frame_at, frame.start)
@@ -44,6 +47,9 @@ class TransmitSchedule:
         index = self._find_index(frame)
         if self._frames[index : index + 1] == [frame]:
             del self._frames[index], self._starts[index]
+
+    def count_frames(self, since: float, until: float) -> int:
+        return bisect_right(self._starts, until) - bisect_left(self._starts, since)
 
     def count_busiest_minute(self, time: float) -> int:
         """Count the frames of the busiest minute that contains `time`. The frames in RX2 count as present."""

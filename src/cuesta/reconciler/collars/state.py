@@ -58,6 +58,7 @@ class CollarState(ObservedCollar, gc=False):
     frequency_hz: int = 0
     spreading_factor: int = 0
     bandwidth_hz: int = 0
+    payload_bytes: int = 0
     # This counts the consecutive latest reports that lack the active section.
     reports_without_active: int = 0
     progress: TransferSection = NO_TRANSFER
@@ -207,6 +208,7 @@ class CollarState(ObservedCollar, gc=False):
         self.frequency_hz = uplink.frequency_hz
         self.spreading_factor = uplink.spreading_factor
         self.bandwidth_hz = uplink.bandwidth_hz
+        self.payload_bytes = len(uplink.payload)
         if report is not None:
             self._apply_report(report)
             if report.active and self.record.assignments:

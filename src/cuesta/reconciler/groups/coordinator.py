@@ -28,6 +28,8 @@ from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.transfers.backlog import Backlog
 from cuesta.reconciler.transfers.delivery import Delivery
 
+KEEP_ALIVE_PAYLOAD = bytes(1)  # A collar ignores it, because it is too short for a fragment.
+
 # Groups are formed this long after a collar without one was heard. By then, the rest of its herd has been
 # heard too.
 _FORMATION_DELAY_S = 2.1 * CYCLE_S
@@ -103,6 +105,16 @@ class GroupCoordinator:
 
     def record_setup(self, dev_eui: str, now: float) -> None:
         self._enrollment.record_attempt(dev_eui, now)
+
+    def needs_keep_alive(self, collar: CollarState, now: float) -> bool:
+        """Return whether a downlink to `collar` would keep its best gateway able to time group frames."""
+        return bool(
+            collar.receptions
+            and collar.receptions[0].context
+            and self._links.gateways[collar.receptions[0].gateway_id].group_frames.needs_keep_alive(now)
+            and (member := self.roster.find_joined_member(collar))
+            and member.has_heard_group(collar)
+        )
 
     def take_delivery(self, delivery: Delivery, now: float) -> bool:
         """Return whether a group frame will answer the collar's latest uplink, so that unicast need not."""

@@ -1,15 +1,18 @@
 """Predicts which collars a gateway's group frame reaches, including collars that it did not hear."""
 
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from math import inf
 from statistics import fmean
 
+from cuesta.lorawan.airtime import DataRate, compute_uplink_airtime_s
 from cuesta.lorawan.events import PathRank, Reception
 from cuesta.lorawan.regions import REGIONS
 from cuesta.lorawan.sensitivity import GATEWAY_SENSITIVITY_DBM
 from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES
 from cuesta.protocol.v3.membership import Group
+from cuesta.reconciler.airtime.gateway_clock import MIN_TOLERANCE_MS, ClockSample, GatewayClock
 from cuesta.reconciler.airtime.gateways import GatewayTable
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.groups.burst_layout import MAX_FRAME_DURATION_MS
@@ -20,6 +23,8 @@ MIN_COVERED_SUCCESS = 0.5  # A gateway covers a collar if its frames arrive with
 # A faster data rate must leave the weakest member this margin, for fading and for the herd's next paddocks.
 MIN_MARGIN_DB = 12.0
 
+_MIN_COVERED_FRACTION = 0.95
+_MAX_TIMESTAMP_ERROR_S = 5.0
 _UNHEARD_DEFICIT_DB = 6.0  # A gateway that missed an uplink gets a weaker signal from it than from its peers.
 _STRONG_SNR_DB = 10.0  # With this ratio, the signal equals the RSSI.
 
@@ -58,6 +63,22 @@ class GroupLinks:
             self._windows[-1],
         )
 
+    def select_tolerance_ms(self, collars: Sequence[CollarState], window: Window, now: float) -> int:
+        """Return the narrowest tolerance that suits a gateway which covers almost as many as the best one."""
+        coverage = Coverage(window, collars, self._list_gateway_ids(collars, now))
+        counts = {each: len(coverage.select_covered(collars, each)) for each in coverage.gateway_ids}
+        min_count = _MIN_COVERED_FRACTION * max(counts.values(), default=0)
+        clocks = (self.get_clock(each) for each, count in counts.items() if count >= min_count)
+        return min((clock.required_tolerance_ms for clock in clocks), default=MIN_TOLERANCE_MS)
+
+    def get_clock(self, gateway_id: str) -> GatewayClock:
+        return self.gateways[gateway_id].group_frames.clock
+
+    def predict_accuracy(self, gateway_id: str, group: Group, now: float) -> float:
+        """Return the probability that the gateway sends a frame within the group's window."""
+        support = self.gateways[gateway_id].group_frames
+        return support.is_available(now) * support.clock.predict_accuracy(group.tolerance_ms, now)
+
     def find_window(self, group: Group) -> Window | None:
         """Return None if the settings have changed, and no longer allow the group's channel."""
         for window in self._windows:
@@ -67,6 +88,22 @@ class GroupLinks:
             ):
                 return window
         return None
+
+    def calibrate_clocks(
+        self, group: Group, round_index: int, members: Iterable[tuple[int, CollarState]]
+    ) -> None:
+        """Give each gateway the uplinks of the round's burst. `members` has the member indices."""
+        start_ms = group.schedule.get_start_ms(round_index)
+        samples = defaultdict(list)
+        for member_index, collar in members:
+            started_at = (start_ms + group.schedule.get_slot_offset_ms(member_index)) / 1000
+            if abs(collar.uplink_at - started_at) < _MAX_TIMESTAMP_ERROR_S:
+                data_rate = DataRate(collar.spreading_factor, collar.bandwidth_hz)
+                ended_at = started_at + compute_uplink_airtime_s(collar.payload_bytes, data_rate)
+                for reception in collar.receptions:
+                    samples[reception.gateway_id].append(ClockSample(ended_at, reception))
+        for gateway_id, gateway_samples in samples.items():
+            self.get_clock(gateway_id).record_samples(gateway_samples)
 
     def is_covered(self, collar: CollarState, now: float, group: Group | None = None) -> bool:
         """Return whether a gateway that heard `collar` covers it, in `group` or else at the slowest rate."""
@@ -79,9 +116,20 @@ class GroupLinks:
     def build_coverage(
         self, collars: Sequence[CollarState], now: float, group: Group | None = None
     ) -> "Coverage":
+        return Coverage(self._get_window(group), collars, self._list_gateway_ids(collars, now))
+
+    def build_frame_coverage(self, collars: Sequence[CollarState], now: float, group: Group) -> "Coverage":
+        """Like `build_coverage`, but also count the frames that a gateway would send at the wrong time."""
+        accuracies = {
+            gateway_id: accuracy
+            for gateway_id in self._list_gateway_ids(collars, now)
+            if (accuracy := self.predict_accuracy(gateway_id, group, now))
+        }
+        return Coverage(self._get_window(group), collars, list(accuracies), accuracies)
+
+    def _list_gateway_ids(self, collars: Sequence[CollarState], now: float) -> list[str]:
         receptions = (reception for collar in collars for reception in collar.receptions)
-        gateway_ids = {reception.gateway_id for reception in receptions if self._is_usable(reception, now)}
-        return Coverage(self._get_window(group), collars, sorted(gateway_ids))
+        return sorted({reception.gateway_id for reception in receptions if self._is_usable(reception, now)})
 
     def _get_window(self, group: Group | None) -> Window:
         return (group and self.find_window(group)) or self._windows[-1]
@@ -94,8 +142,15 @@ class GroupLinks:
 class Coverage:
     """The links between collars that are close to each other and the gateways that heard any of them."""
 
-    def __init__(self, window: Window, collars: Sequence[CollarState], gateway_ids: list[str]) -> None:
+    def __init__(
+        self,
+        window: Window,
+        collars: Sequence[CollarState],
+        gateway_ids: list[str],
+        accuracies: dict[str, float] | None = None,
+    ) -> None:
         self.gateway_ids = gateway_ids
+        self.accuracies = accuracies or {}  # The probability that a gateway's frame starts within the window.
         self._window = window
         self._collars = collars
         self._unheard_successes: dict[tuple[str, str], float] = {}

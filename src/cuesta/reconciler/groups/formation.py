@@ -20,8 +20,6 @@ from cuesta.reconciler.groups.roster import GroupState, Roster
 from cuesta.reconciler.links.windows import Window
 from cuesta.reconciler.settings import DeliverySettings
 
-WINDOW_TOLERANCE_MS = 22  # A clock error of 20 ms, its drift until the window, and 1 ms for the gateway
-
 _MAX_NEW_GROUP_COUNT = 16  # This applies to one regrouping.
 _MAX_BATCH_COLLAR_COUNT = 1024  # This bounds the duration of one step.
 # Replacing a group costs a downlink per member. A group that still works is kept for at least this time.
@@ -44,6 +42,7 @@ class _Partition(NamedTuple):
     capacity: int
     slot_spreading_factor: int
     window: Window
+    tolerance_ms: int
 
 
 class Formation:
@@ -250,9 +249,9 @@ class Formation:
                 member_count = ceil(len(covered) / group_count)
                 members, covered = covered[:member_count], covered[member_count:]
                 capacity = ceil(growth_factor * member_count)
-                yield _Partition(
-                    members, capacity, members[0].spreading_factor, self._links.select_window(members)
-                )
+                window = self._links.select_window(members)
+                tolerance_ms = self._links.select_tolerance_ms(members, window, now)
+                yield _Partition(members, capacity, members[0].spreading_factor, window, tolerance_ms)
 
     def _collect_gateway_ids(self) -> _Steps[dict[str, set[str]]]:
         """Return the gateways that hear each herd, by herd id."""
@@ -270,7 +269,7 @@ class Formation:
         gateway_ids: dict[str, set[str]],
         random: Random,
     ) -> Group:
-        collars, capacity, spreading_factor, window = partition
+        collars, capacity, spreading_factor, window, tolerance_ms = partition
         herd_id = collars[0].record.herd_id
         neighbour_schedules, herd_schedules = [], []
         for record in other_records:
@@ -288,7 +287,7 @@ class Formation:
             schedule=schedule,
             frequency_hz=window.frequency_hz,
             spreading_factor=window.data_rate.spreading_factor,
-            tolerance_ms=WINDOW_TOLERANCE_MS,
+            tolerance_ms=tolerance_ms,
         )
 
     def _choose_label(self, collars: list[CollarState], random: Random) -> int:

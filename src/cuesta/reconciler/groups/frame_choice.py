@@ -38,7 +38,11 @@ def choose_frame(needs: Sequence[Need], round_index: int) -> FrameChoice | None:
 
 def predict_arrival(coverage: Coverage, need: Need, gateway_id: str) -> float:
     loss = REPEATED_LOSS if gateway_id in need.transfer.tried_gateway_ids else TYPICAL_LOSS
-    return (1 - loss) * coverage.predict_success(need.transfer.collar, gateway_id)
+    return (
+        (1 - loss)
+        * coverage.accuracies[gateway_id]
+        * coverage.predict_success(need.transfer.collar, gateway_id)
+    )
 
 
 def predict_gain_s(coverage: Coverage, needs: Sequence[Need], gateway_id: str) -> float:

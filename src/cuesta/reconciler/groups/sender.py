@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from itertools import chain
 from typing import NamedTuple
 
-from cuesta.lorawan.multicast import MIN_LEAD_TIME_S, MulticastFrame
+from cuesta.lorawan.multicast import MIN_LEAD_TIME_S, GatewayTiming, MulticastFrame
 from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PORT
 from cuesta.protocol.v3.bursts import ROUNDS_PER_CYCLE, GroupWindow
 from cuesta.protocol.v3.group_frames import TEST_FRAME_PAYLOAD
@@ -148,32 +148,37 @@ class GroupSender:
             need.transfer.miss_count += 1
 
     def _evaluate_burst(self, now: float) -> None:
+        joined = [pair for pair in self._roster.iterate_collars(self.state) if pair[0].has_joined(pair[1])]
+        self._links.calibrate_clocks(
+            self.state.group,
+            self._round_index,
+            ((member.membership.member_index, collar) for member, collar in joined),
+        )
         self._needs = self.demand.list_needs(self._round_index, now)
         self._untested = [
             (member, collar)
-            for member, collar in self._roster.iterate_collars(self.state)
+            for member, collar in joined
             if self._round_index % ROUNDS_PER_CYCLE == 0  # In other rounds, an idle member does not listen.
             and now - collar.uplink_at < _MAX_BURST_AGE_S
-            and member.has_joined(collar)
             and not member.has_heard_group(collar)
         ]
 
     def _build_coverage(self, now: float) -> Coverage:
         collars = [collar for _, collar in self._roster.iterate_collars(self.state)]
-        return self._links.build_coverage(collars, now, self.state.group)
+        return self._links.build_frame_coverage(collars, now, self.state.group)
 
     def _rank_gateways(self, collars: Sequence[CollarState], now: float) -> list[str]:
         """List the gateways that cover most of `collars`, the best first."""
         coverage = self._build_coverage(now)
         counts = {
-            gateway_id: sum(coverage.predict_success(collar, gateway_id) for collar in collars)
-            for gateway_id in coverage.gateway_ids
+            gateway_id: accuracy * sum(coverage.predict_success(collar, gateway_id) for collar in collars)
+            for gateway_id, accuracy in coverage.accuracies.items()
         }
         return _rank_keys(counts, MIN_COVERED_SUCCESS * len(collars))
 
     def _reserve_window(self, key: tuple[int, int], collars: Sequence[CollarState], now: float) -> bool:
         if reservation := self._reservations.get(key):
-            if self._links.gateways[reservation.gateway_id or ""].group_frames.is_available(now):
+            if self._links.predict_accuracy(reservation.gateway_id or "", self.state.group, now):
                 return True
             self._frames.cancel_frame(self._reservations.pop(key))
         round_index, window_index = key
@@ -203,13 +208,22 @@ class GroupSender:
                 return downlink
         return None
 
+    def _find_timings(self, gateway_ids: Sequence[str], window: GroupWindow) -> dict[str, GatewayTiming]:
+        transmit_at, tolerance_ms = window.start_ms / 1000, self.state.group.tolerance_ms
+        return {
+            gateway_id: timing
+            for gateway_id in gateway_ids
+            if (timing := self._links.get_clock(gateway_id).find_timing(transmit_at, tolerance_ms))
+        }
+
     def _send_payload(
         self, gateway_ids: Sequence[str], window: GroupWindow, payload: bytes, now: float
     ) -> _SentFrame | None:
         frame_counter = self.state.sessions.find_frame_counter(window)
         if frame_counter is None:
             return None
-        downlink = self._reserve_frame(gateway_ids, window, len(payload), now)
+        timings = self._find_timings(gateway_ids, window)
+        downlink = self._reserve_frame(list(timings), window, len(payload), now)
         if not (downlink and downlink.gateway_id):
             return None
         frame = MulticastFrame(
@@ -221,6 +235,7 @@ class GroupSender:
             gateway_ids=(downlink.gateway_id,),
             downlink_id=downlink.downlink_id,
             dev_eui=next((member.dev_eui for member, _ in self._roster.iterate_collars(self.state)), ""),
+            timing=timings[downlink.gateway_id],
         )
         self._frames.submit_frame(downlink, frame)
         for member, _ in self._untested:

@@ -97,6 +97,8 @@ def _execute_command(payload: bytes, handle_request: MulticastHandler) -> bytes 
         channel=Channel(item.tx_info.frequency, DataRate(lora.spreading_factor, lora.bandwidth)),
         transmit_at=convert_gps_to_unix_s(gps_time_s),
         gateway_ids=(command.gateway_id,),
+        context=item.tx_info.context if item.tx_info.timing.HasField("delay") else b"",
+        delay_s=item.tx_info.timing.delay.delay.ToSeconds(),
     )
     items = [{"status": status} for status in handle_request(request).gateway_statuses]
     acknowledgement = gw.DownlinkTxAck(

@@ -26,6 +26,9 @@ class GatewayReception(Struct, frozen=True, gc=False):
     gateway: Gateway
     rssi_dbm: int
     snr_db: float
+    # The Things Stack measures these two for a gateway without GPS time.
+    backhaul_delay_s: float | None = None
+    round_trip_s: float = 0.0
 
 
 class UplinkSignal(Signal, eq=False):

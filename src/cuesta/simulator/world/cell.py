@@ -5,6 +5,7 @@ backend's queue requests. Every call acts at `time_s`. Equal arguments and calls
 """
 
 from cuesta.integrations.tts.correlation import list_group_correlation_ids
+from cuesta.lorawan.concentrator_counter import CONTEXT_DELAY_S
 from cuesta.lorawan.multicast import MulticastFrame
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.context import CellContext
@@ -112,8 +113,10 @@ class Cell(RadioCell):
         request = MulticastRequest(
             phy_payload=frame.encode_phy_payload(),
             channel=frame.session.channel,
-            transmit_at=frame.transmit_at,
+            transmit_at=frame.requested_time,
             gateway_ids=frame.gateway_ids,
+            context=frame.timing.context,
+            delay_s=CONTEXT_DELAY_S,
             application_id=frame.session.queue_address.partition("/")[0],
             device_id=f"cuesta-session-{frame.session.network_key.hex()[:20]}",
             item=QueueItem(frame.port, frame.encrypt_payload(), correlation_ids=correlation_ids),

@@ -4,14 +4,18 @@ from heapq import heapreplace
 from math import inf
 
 from cuesta.checker.events import Frame
+from cuesta.lorawan.concentrator_counter import compute_elapsed_s, shift_context
 from cuesta.lorawan.duty_cycle import TransmitBudget
 from cuesta.lorawan.regions import REGIONS
 from cuesta.simulator.scenario import NetworkServerSettings, RadioSettings
 from cuesta.simulator.world.layout import GatewayLayout
+from cuesta.simulator.world.randomness import create_stream
 from cuesta.simulator.world.results import GatewayResult
 
 DEMODULATOR_COUNT = 8
 TRANSMIT_GUARD_S = 0.0325  # This is the packet forwarder's minimum gap between two transmissions.
+
+_MAX_COUNTER_DRIFT = 20e-6
 
 
 class Gateway:
@@ -22,6 +26,8 @@ class Gateway:
         self.layout = layout
         self.role = server.gateway_roles[index % len(server.gateway_roles)]
         self.is_online = True
+        self.restart_count = 0
+        self._reset_counter()
         self.transmitting_until_s = -inf
         # The Things Stack schedules a Basics Station by off times.
         model = "off_time" if server.basics_station else radio.duty_cycle_model
@@ -30,6 +36,23 @@ class Gateway:
         self.release_demodulators()
         self._reservations: list[tuple[float, float]] = []
         self._station_blocked_until_s: dict[int, float] = {}  # The key is the off time factor.
+
+    def restart(self) -> None:
+        self.restart_count += 1
+        self._reset_counter()
+
+    def read_counter(self, time_s: float) -> bytes:
+        """Return the concentrator's count of microseconds at `time_s`."""
+        return shift_context(self._counter_origin, time_s * self._counter_rate)
+
+    def find_counter_time(self, counter: bytes, time_s: float) -> float:
+        """Return the time nearest to `time_s` at which the concentrator shows `counter`."""
+        return time_s + compute_elapsed_s(self.read_counter(time_s), counter) / self._counter_rate
+
+    def _reset_counter(self) -> None:
+        stream = create_stream(self.restart_count, "counter", self.layout.eui)
+        self._counter_origin = stream.randbytes(4)
+        self._counter_rate = 1 + stream.uniform(-_MAX_COUNTER_DRIFT, _MAX_COUNTER_DRIFT)
 
     def acquire_demodulator(self, start_s: float, end_s: float) -> bool:
         if self._demodulator_release_times_s[0] > start_s:

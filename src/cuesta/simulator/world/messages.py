@@ -13,7 +13,7 @@ from cuesta.protocol.fence import Fence, Point
 LoggedFrameType = Literal["UnconfirmedDataUp", "UnconfirmedDataDown", "JoinAccept"]
 EventType = Literal["uplink", "join", "downlink_sent", "downlink_failed", "unknown"]
 GatewayStatus = Literal[
-    "OK", "TOO_LATE", "COLLISION_PACKET", "GPS_UNLOCKED", "DUTY_CYCLE_OVERFLOW", "INTERNAL_ERROR"
+    "OK", "TOO_LATE", "TOO_EARLY", "COLLISION_PACKET", "GPS_UNLOCKED", "DUTY_CYCLE_OVERFLOW", "INTERNAL_ERROR"
 ]
 
 
@@ -123,6 +123,8 @@ class MulticastRequest(Struct, frozen=True):
     channel: Channel
     transmit_at: float
     gateway_ids: tuple[str, ...]  # These are the ids that the network server uses.
+    context: bytes = b""  # If set, the frame starts `delay_s` after this value of the gateway's counter.
+    delay_s: float = 0.0
     # Only The Things Stack is told the remaining fields.
     application_id: str = ""
     device_id: str = ""

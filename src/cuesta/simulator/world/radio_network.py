@@ -94,6 +94,8 @@ class RadioNetwork:
 
     def set_gateway_online(self, gateway_id: str, is_online: bool) -> None:
         gateway = self.gateways[gateway_id]
+        if is_online and not gateway.is_online:
+            gateway.restart()
         gateway.is_online = is_online
         if not is_online:
             self._air.abort_receptions(gateway, "gateway_offline")

@@ -125,7 +125,7 @@ class ChirpStackEncoder:
             "timeSinceGpsEpoch": gps_time,
             "rssi": reception.rssi_dbm,
             "snr": reception.snr_db,
-            "context": self._stream.randbytes(4),
+            "context": reception.gateway.read_counter(end_s),
             "location": self._locations[reception.gateway.index],
             "crcStatus": "CRC_OK",
         }

@@ -20,10 +20,7 @@ from cuesta.simulator.world.randomness import draw_event
 TTS_MIN_LEAD_TIME_S = 2.5
 _TTS_SCHEDULING_LEAD_TIME_S = 5.2  # The frame is passed to the gateway this long before its time.
 _TTS_MIN_FRAME_INTERVAL_S = 1.0  # A frame that follows its session's previous one sooner expires.
-# Without GPS, the server needs this many round trips of downlinks within this period to estimate the time.
-_TTS_MIN_ROUND_TRIP_COUNT = 5
-_TTS_ROUND_TRIP_PERIOD_S = 1800.0
-_MEDIAN_ROUND_TRIP_JITTER = 1.678  # The median of the sum of two exponential delays, in units of their mean.
+_MAX_GATEWAY_LEAD_TIME_S = 600.0  # The limit of Basics Station, which is the highest of any gateway.
 
 
 @dataclass(slots=True)
@@ -118,7 +115,7 @@ class TtsMulticastScheduler(MulticastScheduler):
         ]
         is_scheduled = False
         for gateway in connected_gateways:
-            start_s = None if gateway.role == "receive_only" else self._draw_start_time(gateway, request)
+            start_s = None if gateway.role == "receive_only" else self._find_start_time(gateway, request)
             if start_s is None or self._find_refusal(gateway, request, start_s):
                 continue
             is_scheduled = True
@@ -140,27 +137,11 @@ class TtsMulticastScheduler(MulticastScheduler):
         )
         self._server.send_event(request.application_id, "", event)
 
-    def _draw_start_time(self, gateway: Gateway, request: MulticastRequest) -> float | None:
-        """Return when the frame really starts, or None if the server cannot time it on this gateway.
-
-        Without GPS time, the server maps its clock to the gateway's by the arrival of the latest uplink. It
-        also subtracts half the median round trip, so the frame is early by both delays.
-        """
-        start_s = self._get_gps_start_time(gateway, request)
-        if start_s is not None or not self._has_round_trip_estimate(gateway):
-            return start_s
-        time_s, settings = self._events.time_s, self._settings
-        jitter_s = settings.backhaul_jitter_s * (self._stream.expovariate(1) + _MEDIAN_ROUND_TRIP_JITTER / 2)
-        intended_s = time_s + request.transmit_at - self._context.get_server_time(time_s)
-        return intended_s - 2 * settings.backhaul_delay_s - jitter_s
-
-    def _has_round_trip_estimate(self, gateway: Gateway) -> bool:
-        """Basics Station supplies round trips without downlinks."""
-        frames = gateway.result.frames
-        return self._settings.basics_station or (
-            len(frames) >= _TTS_MIN_ROUND_TRIP_COUNT
-            and frames[-_TTS_MIN_ROUND_TRIP_COUNT].start_s > self._events.time_s - _TTS_ROUND_TRIP_PERIOD_S
-        )
+    def _find_start_time(self, gateway: Gateway, request: MulticastRequest) -> float | None:
+        """Return when the frame really starts, or None if the server cannot time it on this gateway."""
+        if gateway.layout.gps_time_error_s is None:
+            return self._server.get_clock(gateway).find_start_time(request.transmit_at)
+        return self._get_gps_start_time(gateway, request)
 
 
 class GatewayCommandScheduler(MulticastScheduler):
@@ -183,8 +164,13 @@ class GatewayCommandScheduler(MulticastScheduler):
         return QueueResponse(200, gateway_statuses=tuple(statuses))
 
     def _send_command(self, gateway: Gateway, request: MulticastRequest) -> GatewayStatus | None:
-        if (start_s := self._get_gps_start_time(gateway, request)) is None:
+        start_s = self._get_gps_start_time(gateway, request)
+        if request.context:
+            start_s = gateway.find_counter_time(request.context, self._events.time_s) + request.delay_s
+        if start_s is None:
             return "GPS_UNLOCKED"
+        if start_s > self._events.time_s + _MAX_GATEWAY_LEAD_TIME_S:
+            return "TOO_EARLY"
         return self._find_refusal(gateway, request, start_s) or self._transmit_frame(
             gateway, request, start_s
         )

@@ -12,13 +12,14 @@ from cuesta.lorawan.airtime import compute_airtime_s
 from cuesta.lorawan.duty_cycle import PRIORITY_CEILINGS
 from cuesta.simulator.world.air import GatewayReception
 from cuesta.simulator.world.context import CellContext
-from cuesta.simulator.world.end_device import Window
+from cuesta.simulator.world.end_device import Transmission, Window
 from cuesta.simulator.world.gateway import Gateway
 from cuesta.simulator.world.messages import QueueItem
 from cuesta.simulator.world.network_server.base import NetworkServer
 from cuesta.simulator.world.network_server.frames import DataFrame, JoinAccept
 from cuesta.simulator.world.network_server.session import ReceivedUplink, Session
 from cuesta.simulator.world.network_server.tts_format import TtsEncoder, identify_device
+from cuesta.simulator.world.network_server.tts_gateway_clock import TtsGatewayClock
 from cuesta.simulator.world.randomness import draw_event
 
 TASK_DELAY_S = 0.2
@@ -34,9 +35,17 @@ class TtsServer(NetworkServer):
     answers_repetitions = True
 
     def __init__(self, context: CellContext) -> None:
+        self._context = context
         self.encoder = TtsEncoder(context)
         super().__init__(context, self.encoder)
         self._consumer_free_s = -inf
+        self._clocks: dict[tuple[Gateway, int], TtsGatewayClock] = {}  # The key has the restart count.
+
+    def get_clock(self, gateway: Gateway) -> TtsGatewayClock:
+        key = gateway, gateway.restart_count
+        if key not in self._clocks:
+            self._clocks[key] = TtsGatewayClock(self._context, gateway)
+        return self._clocks[key]
 
     def submit_downlink_task(self, run_task: Callable[[], None]) -> None:
         """One consumer runs all tasks in order, and spends `downlink_task_s` on each."""
@@ -47,6 +56,15 @@ class TtsServer(NetworkServer):
             max(self._consumer_free_s, self._events.time_s) + self._settings.downlink_task_s
         )
         self._events.schedule(self._consumer_free_s, run_task)
+
+    def _receive_uplink(self, transmission: Transmission, receptions: list[GatewayReception]) -> None:
+        receptions = [
+            self.get_clock(each.gateway).record_uplink(each)
+            if each.gateway.layout.gps_time_error_s is None
+            else each
+            for each in receptions
+        ]
+        super()._receive_uplink(transmission, receptions)
 
     def _answer_join(self, session: Session, uplink: ReceivedUplink, accept: JoinAccept) -> None:
         if path := self._find_path(uplink, self._get_open_windows(uplink), accept, ceiling=1.0):

@@ -7,8 +7,10 @@ from datetime import UTC, datetime
 from typing import Annotated, Literal
 
 import msgspec
+from google.protobuf.timestamp_pb2 import Timestamp
 from msgspec import Meta, Struct
 
+from cuesta.integrations.tts.gateway_timing import UplinkToken
 from cuesta.lorawan.duty_cycle import Priority
 from cuesta.lorawan.regions import Channel
 from cuesta.simulator.world.air import GatewayReception, UplinkSignal
@@ -79,13 +81,18 @@ class TtsEncoder:
         self, session: Session, frame: DataFrame, signal: UplinkSignal, receptions: list[GatewayReception]
     ) -> EncodedEvent:
         end_time = self._epoch + signal.end_s
+        rx_metadata = [_build_rx_metadata(reception, self._locations, end_time) for reception in receptions]
+        for metadata, reception in zip(rx_metadata, receptions, strict=True):
+            if reception.backhaul_delay_s is not None:
+                arrived_at = self._get_server_time(signal.end_s + reception.backhaul_delay_s)
+                _add_token(metadata, reception, signal.end_s, arrived_at)
         [body] = encode_uplinks(
             identify_device(session),
             frame,
             Channel(signal.frequency_hz, signal.data_rate),
             self._get_arrival_time(signal.end_s),
             signal.end_s - signal.start_s,
-            [[_build_rx_metadata(reception, self._locations, end_time) for reception in receptions]],
+            [rx_metadata],
         )
         return EncodedEvent("uplink", body)
 
@@ -148,6 +155,15 @@ def _build_rx_metadata(
         metadata.gateway_ids = {"gateway_id": "relay"}
         metadata.relay = {"device_id": gateway.gateway_id}
     return metadata
+
+
+def _add_token(metadata: RxMetadata, reception: GatewayReception, end_s: float, arrived_at: float) -> None:
+    server_time = Timestamp()
+    server_time.FromMicroseconds(round(1e6 * arrived_at))
+    metadata.timestamp = int.from_bytes(reception.gateway.read_counter(end_s))
+    metadata.received_at = datetime.fromtimestamp(arrived_at - reception.round_trip_s / 2, UTC)
+    token = UplinkToken(timestamp=metadata.timestamp, server_time=server_time.SerializeToString())
+    metadata.uplink_token = token.SerializeToString()
 
 
 def _build_downlink(item: QueueItem, frame_counter: int = 0) -> _Downlink:

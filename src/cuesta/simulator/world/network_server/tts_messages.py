@@ -40,7 +40,7 @@ class RxMetadata(Struct, omit_defaults=True, gc=False):
     packet_broker: dict[str, str] | None = None
     relay: dict[str, str] | None = None
     gps_time: datetime | None = None
-    # `encode_uplinks` sets the remaining fields.
+    # `encode_uplinks` sets the remaining fields, unless there is a token.
     time: datetime | None = None
     received_at: datetime | None = None
     timestamp: int = 0
@@ -103,9 +103,10 @@ def encode_uplinks(
     bodies = []
     for receptions in reception_groups:
         for metadata in receptions:
-            metadata.time = metadata.received_at = received_at
-            metadata.timestamp = counter_us
-            metadata.uplink_token = token
+            if not metadata.uplink_token:
+                metadata.time = metadata.received_at = received_at
+                metadata.timestamp = counter_us
+                metadata.uplink_token = token
         message.rx_metadata = receptions
         bodies.append(msgspec.json.encode(envelope))
     return bodies
