@@ -2,8 +2,6 @@
 
 import re
 from datetime import datetime
-from functools import lru_cache
-from sys import intern
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -35,17 +33,17 @@ class GatewayLocation(Struct, frozen=True, gc=False):
     latitude: float | None = 0.0
 
 
-@lru_cache(maxsize=8192)  # The receptions of one gateway share the result.
 def convert_gateway(gateway_id: str, location: GatewayLocation | None) -> tuple[str, Location | None]:
-    """Checking `gateway_id` during decoding would repeat the check for every reception."""
+    """An unset or impossible location becomes None, because it is no reason to refuse an uplink.
+
+    With thousands of gateways, a cache of the results would cost more than this function.
+    """
     if not _GATEWAY_ID.fullmatch(gateway_id):
         raise WebhookError(f"gateway_id {gateway_id[:100]!r} does not match {_GATEWAY_ID.pattern}")
-    return intern(gateway_id), _convert_location(location) if location else None
-
-
-def _convert_location(location: GatewayLocation) -> Location | None:
-    """Return None for an unset or impossible location, which is no reason to refuse an uplink."""
+    if location is None:
+        return gateway_id, None
     longitude, latitude = location.longitude, location.latitude
-    if longitude is None or latitude is None or longitude == latitude == 0:
-        return None
-    return (longitude, latitude) if abs(longitude) <= 180 and abs(latitude) <= 90 else None
+    if longitude is None or latitude is None or not (longitude or latitude):
+        return gateway_id, None
+    is_possible = -180.0 <= longitude <= 180.0 and -90.0 <= latitude <= 90.0
+    return gateway_id, (longitude, latitude) if is_possible else None

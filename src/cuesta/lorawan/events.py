@@ -4,7 +4,6 @@ A DevEUI is 16 uppercase hexadecimal digits. Times are Unix seconds on the netwo
 """
 
 from enum import Enum, IntEnum
-from functools import lru_cache
 
 from msgspec import Struct
 
@@ -20,20 +19,7 @@ class PathRank(IntEnum):
     NORMAL = 3
 
 
-# Gateways report few distinct levels, and a node keeps each collar's receptions. Sharing saves 96 bytes each.
-@lru_cache(maxsize=16_384)
-def _get_levels(rssi_dbm: float, snr_db: float) -> tuple[float, float, float]:
-    correction_db = snr_db if snr_db <= -5 else (snr_db - 10) / 3
-    return float(rssi_dbm), float(snr_db), rssi_dbm + min(correction_db, 0.0)
-
-
-# Decoding a message allocates both anew. Sharing them saves about 180 bytes for each reception.
-@lru_cache(maxsize=16_384)
-def _intern_gateway(gateway_id: str, location: Location | None) -> tuple[str, Location | None]:
-    return gateway_id, location
-
-
-class Reception(Struct, gc=False, array_like=True):
+class Reception(Struct, gc=False, array_like=True, omit_defaults=True):
     """One gateway's copy of an uplink."""
 
     gateway_id: str
@@ -51,8 +37,9 @@ class Reception(Struct, gc=False, array_like=True):
     round_trip_s: float = 0.0  # The median round trip to the gateway, if the server estimates its time.
 
     def __post_init__(self) -> None:
-        self.gateway_id, self.location = _intern_gateway(self.gateway_id, self.location)
-        self.rssi_dbm, self.snr_db, self.signal_dbm = _get_levels(self.rssi_dbm, self.snr_db)
+        snr_db = self.snr_db
+        correction_db = snr_db if snr_db <= -5 else (snr_db - 10) / 3
+        self.signal_dbm = self.rssi_dbm + correction_db if correction_db < 0 else self.rssi_dbm
 
 
 class Uplink(Struct, frozen=True, gc=False, tag=True, array_like=True):

@@ -20,7 +20,7 @@ from cuesta.service.overload import HEARTBEAT_INTERVAL_S, SILENCE_TIMEOUT_S
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.service.webhooks.outcomes import OutcomeCounts
 from cuesta.service.webhooks.sources import SOURCES_PROCEDURE
-from cuesta.service.webhooks.webhook import Webhook
+from cuesta.service.webhooks.webhook import Webhook, get_priority
 
 
 def _convert_to_ages(use_times: Iterable[tuple[str, float]]) -> dict[str, float]:
@@ -47,14 +47,19 @@ class _Connection:
         if request.webhooks and now - request.echoed_time > SILENCE_TIMEOUT_S:
             self._return_webhooks(len(request.webhooks))
             return
-        add_webhook = self._admission.add_webhook
-        return_credit = self._return_credit
-        for number, (ranch_id, priority, event, source) in enumerate(request.webhooks, self._received_count):
-            respond = partial(self._answer_webhook, number)
-            add_webhook(
-                Webhook(ranch_id, event, priority, respond, now, self.is_peer, return_credit, 0, source)
-            )
-        self._received_count += len(request.webhooks)
+        answer_webhook, is_peer = self._answer_webhook, self.is_peer
+        webhooks = [
+            Webhook(ranch_id, event, priority, partial(answer_webhook, number), now, is_peer, None, 0, source)
+            for number, (ranch_id, priority, event, source) in enumerate(request.webhooks, self._received_count)
+        ]
+        self._received_count += len(webhooks)
+        if webhooks and self._admission.add_ready_webhooks(webhooks):
+            self._dequeued_count += len(webhooks)
+            min(reversed(webhooks), key=get_priority).on_dequeue = self.has_output.set
+            return
+        for webhook in webhooks:
+            webhook.on_dequeue = self._return_credit
+            self._admission.add_webhook(webhook)
 
     def send_status(
         self, status: NodeStatus, peer_addresses: list[str] | None, takeover_ages_s: dict[str, float]

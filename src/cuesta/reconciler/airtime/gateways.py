@@ -215,12 +215,17 @@ class RanchGateways(dict[str, GatewayLink]):
         """`receptions` are in the server's order, `frame_gap` frames after the collar's previous ones."""
         for reception in receptions:
             link = self[reception.gateway_id]
+            gateway = link.gateway
+            # A node keeps each collar's receptions. Sharing these two values saves 180 bytes for each.
+            reception.gateway_id = gateway.gateway_id
+            if reception.location == gateway.location:
+                reception.location = gateway.location
             if now > link.last_seen_at:
                 if not link.last_seen_at:
                     self.heard_count += 1
-                link.last_seen_at = link.gateway.last_seen_at = now
-                link.gateway.location = reception.location
-                link.gateway.group_frames.clock.record_reception(reception, now)
+                link.last_seen_at = gateway.last_seen_at = now
+                gateway.location = reception.location
+                gateway.group_frames.clock.record_reception(reception, now)
         if receptions:
             link = self[receptions[0].gateway_id]
             link.last_preferred_at = now

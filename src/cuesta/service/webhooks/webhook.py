@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from enum import IntEnum
+from operator import attrgetter
 
 from msgspec import Struct
 
@@ -27,6 +28,9 @@ class Webhook(Struct, gc=False):
     respond: Callable[[HttpError | None], None]
     arrived_at: float  # This is the arrival time at this process, on its monotonic clock.
     is_forwarded: bool = False  # If this is true, a peer sent the webhook, so it must be handled here.
-    return_credit: Callable[[], None] = lambda: None  # This is called when the webhook leaves a node's queue.
+    on_dequeue: Callable[[], None] | None = None  # A node calls this before it handles or sheds the webhook.
     send_count: int = 0
     source: str = ""  # This is the `token_digest` of the WebhookSource.
+
+
+get_priority = attrgetter("priority")
