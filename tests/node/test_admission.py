@@ -1,10 +1,13 @@
 """The order in which webhooks are served and shed, and the credit that a node grants."""
 
 import asyncio
+import random
 import time
 
+import pytest
+
 from cuesta.lorawan.events import Join
-from cuesta.node.webhooks.admission import Admission
+from cuesta.node.webhooks.admission import MAX_READY_COUNT, Admission
 from cuesta.service import overload
 from cuesta.service.webhooks.outcomes import OutcomeCounts
 from cuesta.service.webhooks.queue import WebhookQueue
@@ -126,3 +129,36 @@ async def test_credit_falls_while_the_queue_stands_and_returns_afterwards():
     for _ in range(100):
         admission.adjust_pace()
     assert admission.credit == overload.MAX_CREDIT
+
+
+def build_webhooks(count, seed, arrived_at):
+    priorities = random.Random(seed).choices(list(Priority), k=count)
+    return [
+        Webhook("north", Join(f"{seed}-{index}"), priority, print, arrived_at)
+        for index, priority in enumerate(priorities)
+    ]
+
+
+@pytest.mark.parametrize("counts", [[5], [30, 1, 30], [MAX_READY_COUNT, 1, 5], [MAX_READY_COUNT + 1, 5]])
+async def test_webhooks_that_bypass_the_queue_are_handled_in_its_order(counts):
+    handled = []
+    admission = Admission(handled.extend, OutcomeCounts(), 0.0)
+    queue = WebhookQueue(print)
+    for seed, count in enumerate(counts):
+        webhooks = build_webhooks(count, seed, time.monotonic())
+        is_ready = admission.add_ready_webhooks(webhooks)
+        assert is_ready == (sum(counts[: seed + 1]) <= MAX_READY_COUNT)
+        for webhook in webhooks:
+            queue.add_webhook(webhook)
+            if not is_ready:
+                admission.add_webhook(webhook)
+    for _ in range(sum(counts) + 1):
+        await asyncio.sleep(0)
+    assert handled == queue.take_all_webhooks()
+
+
+async def test_webhooks_that_have_waited_for_a_tick_join_the_queue():
+    admission = Admission(print, OutcomeCounts(), 0.0)
+    assert admission.add_ready_webhooks(build_webhooks(3, 0, time.monotonic() - 2 * overload.TICK_INTERVAL_S))
+    admission.adjust_pace()
+    assert admission.queue.length == 3

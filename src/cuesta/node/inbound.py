@@ -50,7 +50,9 @@ class _Connection:
         answer_webhook, is_peer = self._answer_webhook, self.is_peer
         webhooks = [
             Webhook(ranch_id, event, priority, partial(answer_webhook, number), now, is_peer, None, 0, source)
-            for number, (ranch_id, priority, event, source) in enumerate(request.webhooks, self._received_count)
+            for number, (ranch_id, priority, event, source) in enumerate(
+                request.webhooks, self._received_count
+            )
         ]
         self._received_count += len(webhooks)
         if webhooks and self._admission.add_ready_webhooks(webhooks):
