@@ -33,7 +33,7 @@ class FakeNode:
         self.requests = []
         self.responses = []
         self.is_cut_off = False
-        self.admission = Mock(credit=1, batch_interval_s=0.0)
+        self.admission = Mock(credit=1, batch_interval_s=0.0, add_ready_webhooks=lambda _: False)
         self.inbound = InboundConnections(self.admission, None, tasks, self.get_status, self.requests.append)
 
     def get_status(self):
