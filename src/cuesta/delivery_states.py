@@ -30,6 +30,7 @@ class WaitingReason(StrEnum):
         auto()
     )  # The gateway's free slots were kept for collars of higher priority, or with better links.
     LATE_WEBHOOK = auto()
+    WRONG_REGION = auto()  # The uplink's frequency is outside the region of its network.
     SERVER_UNAVAILABLE = auto()
     SERVER_REJECTS = auto()
     BACKING_OFF = auto()  # Many downlinks have had no effect.

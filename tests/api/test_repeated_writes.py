@@ -31,11 +31,18 @@ class Write(NamedTuple):
     herd_id: str = HERD_ID
 
 
+NETWORK = {"dialect": "tts", "url": "http://127.0.0.1:1", "key": "key", "region": "EU868"}
 NAMED = Write({"name": "Luis"}, {"name": "Eva"})
 COLLAR_IMPORT = Write("dev_eui,herd\n{new_dev_eui},heifers", "dev_eui,herd\n{new_dev_eui},empty")
 WRITES = {
     f"PUT {RANCH}": NAMED,
     "PUT /v1/gateways/{gateway_id}": NAMED,
+    "PUT /v1/networks/{network_id}": Write(
+        NETWORK | {"url": "http://127.0.0.1:1/{{ranch_id}}"}, {"name": "Eva"}
+    ),
+    "DELETE /v1/networks/{network_id}": Write(),
+    "POST /v1/networks/{network_id}/webhook-tokens": Write(),
+    "DELETE /v1/networks/{network_id}/webhook-tokens/previous": Write(),
     "POST /v1/forecasts": Write({"deadline_s": 3600}, {"deadline_s": 1800}),
     "DELETE /v1/identity/devices/{token_id}": Write(token="{device_token}"),
     "POST /v1/identity/invitations": Write(token="{device_token}"),
@@ -158,6 +165,11 @@ async def test_a_write_is_applied_once_and_only_as_it_was_sent(ranch, operation)
     method, path = operation.split()
     values = await create_resources(ranch, is_staff="/staff/" in path, is_released="/release/" in path)
     values["herd_id"] = write.herd_id
+    if "/networks/" in path:
+        values["network_id"] = uuid.uuid4().hex
+        await ranch.server.send_request("PUT", f"/v1/networks/{values['network_id']}?verify=false", NETWORK)
+    if path.endswith("/previous"):
+        await ranch.server.send_request("POST", path.removesuffix("/previous").format(**values))
     path, token, body, other_body = insert_values([path, write.token, write.body, write.other_body], values)
     is_upload = "/imports/" in path
     path += "?filename=farm.geojson" if path.endswith("/imports/paddocks") else ""

@@ -23,6 +23,7 @@ async def test_generated_requests_cause_no_server_error(server, ranch, tmp_path,
     # With existing ids, requests get past the lookups that would answer 404.
     parameters = {"ranch_id": ranch.id, "dev_eui": ranch.dev_euis[0], "edit_id": edit.id, "feature_id": "f"}
     parameters |= {"herd_id": HERD_ID, "change_id": edit.changes.id}
+    parameters["network_id"] = "default"  # It cannot be changed, so no generated URL is contacted.
     lines = [f'"path.{name}" = "{value}"' for name, value in parameters.items()]
     (tmp_path / "schemathesis.toml").write_text("\n".join(["[parameters]", *lines]))
     # The first request builds the document, which on a busy machine exceeds the timeout of Schemathesis.

@@ -33,6 +33,7 @@ async def test_ranches_of_one_server_share_one_batch_in_flight(chirpstack):
         reads = CounterReads(None, server, tasks, SystemClock())
         for ranch_id, new_dev_euis in [("north", dev_euis[:50]), ("south", dev_euis[50:])]:
             downlinks = SimpleNamespace(
+                network_id="default",
                 new_dev_euis=new_dev_euis,
                 due_reads=deque(),
                 record_counters=lambda dev_eui, *_: read_dev_euis.append(dev_eui),

@@ -122,6 +122,7 @@ class FakeChirpStack:
         devices.GetActivation = self._get_activation
         devices.List = self._list_devices
         profiles.Get = self._get_profile
+        profiles.ListAdrAlgorithms = self._list_adr_algorithms
         applications = api.ApplicationServiceServicer()
         applications.Get = self._get_application
         applications.GetHttpIntegration = self._get_integration
@@ -171,6 +172,11 @@ class FakeChirpStack:
 
     async def _get_profile(self, request, context):
         return api.GetDeviceProfileResponse(device_profile=self.profile)
+
+    async def _list_adr_algorithms(self, request, context):
+        if dict(context.invocation_metadata())["authorization"] != f"Bearer {API_KEY}":
+            await context.abort(grpc.StatusCode.UNAUTHENTICATED)
+        return api.ListDeviceProfileAdrAlgorithmsResponse()
 
     async def _get_gateway(self, request, context):
         if request.gateway_id != "chirpstack-mast":

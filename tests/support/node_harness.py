@@ -102,6 +102,7 @@ class ScriptedCollar:
         self.firmware = Collar(self.dev_eui, KEY)
         self.gateway_id = f"gateway-{number}"
         self.center = CENTER
+        self.webhook_token = None  # This selects the default network.
         self.sent_bodies = []
         self._harness = harness
         self.timestamp = time.time()
@@ -142,7 +143,9 @@ class ScriptedCollar:
         """Send a new uplink, receive what was enqueued before the response, and return the HTTP status."""
         harness = self._harness
         request_count = len(harness.queue_requests)
-        response = await harness.post((base_url or harness.cluster.url) + self.path, self.build_uplink())
+        response = await harness.post(
+            (base_url or harness.cluster.url) + self.path, self.build_uplink(), self.webhook_token
+        )
         for request in harness.queue_requests[request_count:]:
             if request.dev_eui == self.dev_eui and request.items and harness.queue_response.status == 200:
                 self.firmware.receive_downlink(request.items[0].payload, self.timestamp)

@@ -22,6 +22,7 @@ from cuesta.api import (
     herds,
     imports,
     keys,
+    networks,
     people,
     progress,
     proofs,
@@ -101,6 +102,7 @@ def create_app(database: Database, settings: NodeSettings, live_view: LiveView, 
         proofs,
         gateways,
         keys,
+        networks,
     )
     routers = [*(module.router for module in modules), registration.bulk_router]
     for router in [*routers, *map(create_feature_router, COLLECTION_PATHS)]:

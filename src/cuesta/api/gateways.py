@@ -13,7 +13,7 @@ from cuesta.api.context import ApiContext, Context
 from cuesta.api.paging import Cursor
 from cuesta.api.ranches import list_ranches
 from cuesta.api.route_class import RANCH_PATH, create_router
-from cuesta.schema.base import Page, RanchId, ResourceId
+from cuesta.schema.base import GatewayId, Page, RanchId
 from cuesta.schema.gateways import DelayedHerd, Gateway, GatewayLoad, GatewayRequest
 from cuesta.storage.gateways import records
 from cuesta.storage.gateways.links import SILENCE_S
@@ -40,7 +40,7 @@ async def list_gateways(context: Context, cursor: Cursor = None) -> Page[Gateway
 
 @router.put("/gateways/{gateway_id}", dependencies=OPERATOR_ONLY)
 async def put_gateway(
-    context: Context, gateway_id: ResourceId, request: GatewayRequest, attempt: KeyedAttempt
+    context: Context, gateway_id: GatewayId, request: GatewayRequest, attempt: KeyedAttempt
 ) -> Gateway:
     """Name or locate a gateway, also before its first uplink."""
     changes = request.model_dump(exclude_unset=True)

@@ -29,6 +29,8 @@ class RanchView(Struct, frozen=True):
     # This covers all versions, and is set only if no version was requested.
     completion_time: float | None = None
     trace: DeliveryTrace | None = None  # The trace is set only if it was requested.
+    moved_collar_count: int | None = None  # This is set only during a move between networks.
+    wrong_region_collar_count: int | None = None  # This is set only if no version was requested.
 
 
 class Proposal(Struct, frozen=True):

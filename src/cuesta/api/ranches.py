@@ -30,13 +30,24 @@ async def put_ranch(
     attempt: KeyedAttempt,
     create_only: Annotated[bool, Query(description="Refuse to change an existing ranch.")] = False,
 ) -> Ranch:
-    """Create or update a ranch. Creating one and setting `queue_limit` require a manager."""
+    """Create or update a ranch. Creating one, and setting `queue_limit` or a network, require a manager."""
     if request.queue_limit is not None:
         check_role(caller, "manager", "setting queue_limit")
+    ends_move = "previous_network_id" in request.model_fields_set
+    if request.network_id or ends_move:
+        check_role(caller, "manager", "changing the network")
     if not has_role(caller, "manager"):
         await ranch_records.get_ranch(context.database, ranch_id)
     if await ranch_records.put_ranch(
-        context.database, ranch_id, request.name, request.queue_limit, request.time_zone, attempt, create_only
+        context.database,
+        ranch_id,
+        request.name,
+        request.queue_limit,
+        request.time_zone,
+        attempt,
+        create_only,
+        request.network_id,
+        ends_move,
     ):
         response.status_code = 201
     return _convert_ranch(await get_ranch_summary(context.database, ranch_id, context.clock))
@@ -48,7 +59,12 @@ async def get_ranch(context: Context, ranch_id: RanchId) -> RanchDetail:
     view = await context.live_view.get_ranch(ranch_id)
     now = datetime.fromtimestamp(context.clock.get_time(ranch_id), UTC)
     utc_offsets = list_utc_offsets(summary.time_zone, now.year)
-    details = {"time": now, "utc_offsets": utc_offsets, "owner": view and view.owner}
+    details: dict[str, object] = {"time": now, "utc_offsets": utc_offsets, "owner": view and view.owner}
+    if view:
+        details |= {
+            "moved_collar_count": view.moved_collar_count,
+            "wrong_region_collar_count": view.wrong_region_collar_count,
+        }
     return RanchDetail.model_validate(dict(_convert_ranch(summary)) | details)
 
 

@@ -56,6 +56,7 @@ COMMANDS: list[CommandEntry] = [
     CommandEntry("staff", "people.staff:app", OPERATE, "Invite, list and remove the staff.", "list"),
     CommandEntry("forecast", "operations.forecast:forecast_dawn", OPERATE, "Predict a dawn rush."),
     CommandEntry("cooperative", "operations.cooperative:app", OPERATE, "List ranches, gateways and nodes."),
+    CommandEntry("networks", "operations.networks:app", OPERATE, "Add networks and move ranches.", "list"),
     # These commands are for operators.
     CommandEntry("network-server", "operations.network_server:app", OPERATE, "Connect a LoRaWAN server."),
     CommandEntry("serve", "operations.serve:serve", OPERATE, "Run one backend node against any PostgreSQL."),

@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import replace
 from typing import Self
 
+from cuesta.client.networks import NetworkClient
 from cuesta.client.people import PeopleClient, change_access
 from cuesta.client.ranch import POLL_INTERVAL_S, RanchClient
 from cuesta.client.resource import Resource
@@ -72,6 +73,10 @@ class CuestaClient:
     @property
     def staff(self) -> PeopleClient:
         return PeopleClient(self._root / "staff", self._root / "access-log")
+
+    @property
+    def networks(self) -> NetworkClient:
+        return NetworkClient(self._root / "networks")
 
     async def get_identity(self) -> Identity:
         return await (self._root / "identity").get(Identity)

@@ -1,10 +1,10 @@
 """Converts between the data rate index of a downlink and its spreading factor."""
 
 from cuesta.lorawan.airtime import DataRate
-from cuesta.lorawan.regions import EU868, US915, RegionName
+from cuesta.lorawan.regions import EU868, REGIONS, US915, RegionName
 
 _MAX_SPREADING_FACTOR = 12
-_WIDEBAND_FIRST_INDEX = 8  # SF12 to SF7 are DR0 to DR5 in EU868, and DR8 to DR13 in US915 and AU915.
+_WIDEBAND_FIRST_INDEX = 8  # SF12 to SF7 are DR0 to DR5 at 125 kHz, and DR8 to DR13 at 500 kHz.
 
 
 def get_downlink_spreading_factor(index: int) -> int:
@@ -12,7 +12,8 @@ def get_downlink_spreading_factor(index: int) -> int:
 
 
 def get_downlink_index(region: RegionName, spreading_factor: int) -> int:
-    return (0 if region == "EU868" else _WIDEBAND_FIRST_INDEX) + _MAX_SPREADING_FACTOR - spreading_factor
+    is_wideband = REGIONS[region].downlink_bandwidth_hz == US915.downlink_bandwidth_hz
+    return is_wideband * _WIDEBAND_FIRST_INDEX + _MAX_SPREADING_FACTOR - spreading_factor
 
 
 def encode_downlink_data_rate(data_rate: DataRate) -> int:

@@ -1,7 +1,8 @@
-"""Regional parameters of EU868, US915 and AU915 for Class A, with an RX1 data rate offset of 0.
+"""Regional parameters for Class A, with an RX1 data rate offset of 0.
 
 Payload limits are application bytes in a frame without MAC commands. Only the 125 kHz uplink channels are
-listed. AU915 has its default uplink dwell time limit, which excludes SF11 and SF12.
+listed. AU915 has its default uplink dwell time limit, which excludes SF11 and SF12. AS923-1 has no limit, and
+AS923-1-DWELL has one of 400 ms in both directions. Neither has a duty cycle, as in Australia and New Zealand.
 """
 
 from typing import Literal, NamedTuple
@@ -11,7 +12,7 @@ from msgspec.structs import replace
 
 from cuesta.lorawan.airtime import DataRate
 
-RegionName = Literal["EU868", "US915", "AU915"]
+RegionName = Literal["EU868", "US915", "AU915", "AS923-1", "AS923-1-DWELL"]
 
 RX2_OFFSET_S = 1.0  # RX2 opens this long after RX1.
 JOIN_ACCEPT_DELAY_S = 5.0  # This is the RX1 delay of a join accept, in every region.
@@ -47,6 +48,7 @@ class Region(Struct, frozen=True):
     uplink_dwell_time_s: float | None
     device_eirp_dbm: float
     sub_bands: tuple[SubBand, ...]
+    uplink_range_hz: range  # Every channel plan of the region lies within it.
 
     @property
     def max_uplink_spreading_factor(self) -> int:
@@ -85,6 +87,8 @@ _EU868_DATA_RATES = (*_list_data_rates(12, 125_000), DataRate(7, 250_000))
 _EU868_LIMITS = dict(zip(_EU868_DATA_RATES, (51, 51, 51, 115, 242, 242, 242), strict=True))
 _DWELL_LIMITED_DATA_RATES = (*_list_data_rates(10, 125_000), DataRate(8, 500_000))
 _DWELL_LIMITS = dict(zip(_DWELL_LIMITED_DATA_RATES, (11, 53, 125, 242, 242), strict=True))
+_AS923_LIMITS = dict(zip(_EU868_DATA_RATES, (51, 51, 115, 115, 242, 242, 242), strict=True))
+_AS923_DWELL_LIMITS = dict(zip(_EU868_DATA_RATES[2:], (11, 53, 125, 242, 242), strict=True))
 _WIDEBAND_LIMITS = dict(zip(_list_data_rates(12, 500_000), (53, 129, 242, 242, 242, 242), strict=True))
 _WIDEBAND_FREQUENCIES_HZ = tuple(923_300_000 + index * 600_000 for index in range(8))
 
@@ -110,6 +114,7 @@ EU868 = Region(
         SubBand(868_700_000, 869_200_000, 0.001, 16.0),
         SubBand(869_700_000, 870_000_000, 0.01, 16.0),
     ),
+    uplink_range_hz=range(863_000_000, 870_000_000),
 )
 
 US915 = Region(
@@ -124,6 +129,7 @@ US915 = Region(
     uplink_dwell_time_s=0.4,
     device_eirp_dbm=20.0,  # This is typical of battery-powered devices. The legal limit is 30 dBm.
     sub_bands=(SubBand(902_000_000, 928_000_000, 1.0, 21.0),),
+    uplink_range_hz=range(902_000_000, 915_000_000),
 )
 
 AU915 = replace(
@@ -132,6 +138,28 @@ AU915 = replace(
     uplink_frequencies_hz=_list_fixed_plan_frequencies(915_200_000),
     uplink_data_rates=(*_list_data_rates(12, 125_000), DataRate(8, 500_000)),
     sub_bands=(SubBand(915_000_000, 928_000_000, 1.0, 30.0),),
+    uplink_range_hz=range(915_000_000, 928_000_000),
 )
 
-REGIONS: dict[RegionName, Region] = {region.name: region for region in (EU868, US915, AU915)}
+AS923_1 = replace(
+    EU868,
+    name="AS923-1",
+    uplink_frequencies_hz=tuple(range(923_200_000, 924_600_001, UPLINK_CHANNEL_SPACING_HZ)),
+    rx2_frequency_hz=923_200_000,
+    uplink_payload_limits=_AS923_LIMITS,
+    downlink_payload_limits=_AS923_LIMITS,
+    sub_bands=(SubBand(915_000_000, 928_000_000, 1.0, 16.0),),
+    uplink_range_hz=AU915.uplink_range_hz,
+)
+
+AS923_1_DWELL = replace(
+    AS923_1,
+    name="AS923-1-DWELL",
+    uplink_payload_limits=_AS923_DWELL_LIMITS,
+    downlink_payload_limits=_AS923_DWELL_LIMITS,
+    uplink_dwell_time_s=0.4,
+)
+
+REGIONS: dict[RegionName, Region] = {
+    region.name: region for region in (EU868, US915, AU915, AS923_1, AS923_1_DWELL)
+}

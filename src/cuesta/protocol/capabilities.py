@@ -10,7 +10,7 @@ CAPABILITY_BITS = 24
 GROUPS_BIT = 1
 PROTOCOL_3_BIT = 1 << CAPABILITY_BITS  # The FPort announces protocol 3, so only the stored form has this bit.
 MIN_LIBRARY_SIZE = 8  # The capabilities field counts the library size in multiples of this value.
-MIN_DOWNLINK_BYTES = 51  # This size fits every downlink data rate of EU868, US915 and AU915.
+MIN_DOWNLINK_BYTES = 51  # This size fits every downlink data rate, except SF10 under a dwell time limit.
 MAX_DOWNLINK_BYTES = 242
 
 

@@ -6,7 +6,7 @@ latest can only yield receipt claims, an escape and a proved storage loss, which
 `now` is the backend's clock. Timestamps are converted to it here, so the dispatcher sees no other time.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from math import inf
 
 from msgspec import Struct, structs
@@ -27,7 +27,6 @@ from cuesta.protocol.records import (
 )
 from cuesta.protocol.v3.report import REPORT_PORT
 from cuesta.reconciler.airtime.gateways import GatewayLoad, GatewayTable, RanchGateways
-from cuesta.reconciler.airtime.other_downlinks import OtherDownlinks
 from cuesta.reconciler.airtime.overdue_uplinks import MAX_UNREAD_AGE_S
 from cuesta.reconciler.collars.challenges import (
     build_liveness_challenge,
@@ -40,12 +39,12 @@ from cuesta.reconciler.collars.unsaved_contacts import UnsavedContacts
 from cuesta.reconciler.collars.unverified_versions import UnverifiedVersions
 from cuesta.reconciler.downlinks.group_frames import GroupFrames
 from cuesta.reconciler.downlinks.machine import UNWRITTEN_STATES, DownlinkState
-from cuesta.reconciler.downlinks.server_events import ServerEvents
 from cuesta.reconciler.downlinks.tracker import DownlinkTracker
 from cuesta.reconciler.estimates.estimator import CompletionEstimator
 from cuesta.reconciler.estimates.model import Estimate
 from cuesta.reconciler.groups.coordinator import KEEP_ALIVE_PAYLOAD, GroupCoordinator
 from cuesta.reconciler.links.survey import LinkSurvey, RanchSurvey
+from cuesta.reconciler.network_move import ServerModel, build_server_model, select_tracker_settings
 from cuesta.reconciler.scheduling.dispatcher import Dispatcher
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.trace import DeliveryTrace, UplinkLog, build_trace
@@ -75,6 +74,7 @@ class RanchReconciler:
         settings: DeliverySettings,
         gateways: RanchGateways | None = None,
         keyring: Keyring | None = None,
+        previous_settings: DeliverySettings | None = None,
     ) -> None:
         self.keyring = keyring or Keyring(b"")
         if gateways is None:
@@ -83,20 +83,27 @@ class RanchReconciler:
         self.link_survey = LinkSurvey()
         self.unverified_versions = UnverifiedVersions()
         self._uplink_log = UplinkLog()
-        self.downlinks = DownlinkTracker(settings)
+        self.downlinks = DownlinkTracker(select_tracker_settings(settings, previous_settings))
+        self._server = build_server_model(settings, gateways, self.downlinks)
+        self.previous_server = (
+            build_server_model(previous_settings, gateways, self.downlinks) if previous_settings else None
+        )
+        # During a move, the latest uplinks of these collars came through the ranch's new network.
+        self.moved_dev_euis: set[str] = set()
         self.group_frames = GroupFrames(settings, gateways, self.downlinks)
-        self._dispatcher = Dispatcher(settings, gateways, self.downlinks)
+        self._dispatcher = Dispatcher(self._server, gateways, self.downlinks)
         self.groups = GroupCoordinator(
             settings, self._collars, self._dispatcher.backlog, self.group_frames, gateways.table
         )
         self.estimator = CompletionEstimator(
             settings, self._dispatcher, self.groups, self.link_survey, self._collars
         )
-        self.other_downlinks = (
-            OtherDownlinks(settings, gateways) if settings.must_enforce_duty_cycle else None
-        )
-        self._server_events = ServerEvents(settings, gateways, self.downlinks, self.other_downlinks)
+        self.servers = (self._server, self.previous_server) if self.previous_server else (self._server,)
+        self._select_server(self._server)
+        if previous_settings:
+            self.groups.restrict_members(self.moved_dev_euis)
         self._encoding = settings.encoding
+        self.report_wrong_region: Callable[[Uplink], None] = lambda _uplink: None
         self.contacts = UnsavedContacts()
         self.owned_since = inf  # From this time on, no other node has handled the ranch's uplinks.
 
@@ -141,6 +148,7 @@ class RanchReconciler:
 
     def remove_collar(self, dev_eui: str) -> None:
         self._collars.pop(dev_eui, None)
+        self.moved_dev_euis.discard(dev_eui)
         self.contacts.remove_collar(dev_eui)
         self.link_survey.remove_collar(dev_eui)
         self.groups.remove_collar(dev_eui)
@@ -175,6 +183,30 @@ class RanchReconciler:
                 if assignment.version == claim.version:
                     return record.key, assignment
         return None
+
+    def handle_event_during_move(
+        self, event: NetworkEvent, now: float, is_overloaded: bool, is_previous: bool
+    ) -> Commands | None:
+        """`is_previous` says that `event` is from the network that the ranch is leaving."""
+        if isinstance(event, Uplink):
+            (self.moved_dev_euis.discard if is_previous else self.moved_dev_euis.add)(event.dev_eui)
+        self._select_server(self.previous_server if is_previous and self.previous_server else self._server)
+        try:
+            return self.handle_event(event, now, is_overloaded)
+        finally:
+            self._select_server(self._server)
+
+    def _select_server(self, server: ServerModel) -> None:
+        self._dispatcher.select_server(server)
+        self.other_downlinks, self._server_events = server.other_downlinks, server.server_events
+
+    def count_wrong_region_collars(self) -> int:
+        is_outside_region = self._server.settings.is_outside_region
+        return sum(
+            is_outside_region(collar.frequency_hz)
+            for dev_eui, collar in self._collars.items()
+            if collar.uplink_at and (not self.previous_server or dev_eui in self.moved_dev_euis)
+        )
 
     def resolve_claim(self, claim: ReceiptClaim, result: ClaimResult) -> None:
         if collar := self._collars.get(claim.dev_eui):
@@ -400,3 +432,5 @@ class RanchReconciler:
             # The other gateways' copies come too late to wait for, so the previous uplink stands in for them.
             receptions = merge_receptions(receptions, previous_receptions)
         delivery.waiting_reason = self._dispatcher.offer_fragment(delivery, uplink, receptions, now)
+        if delivery.waiting_reason is WaitingReason.WRONG_REGION:
+            self.report_wrong_region(uplink)

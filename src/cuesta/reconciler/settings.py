@@ -8,6 +8,7 @@ from math import inf
 from cuesta.lorawan.duty_cycle import DutyCycleModel
 from cuesta.lorawan.regions import REGIONS, RegionName
 from cuesta.lorawan.server_profiles import SERVER_PROFILES, ServerName, ServerProfile
+from cuesta.protocol.capabilities import MIN_DOWNLINK_BYTES
 
 _ANSWER_LEAD_TIME_S = 1.5
 
@@ -49,6 +50,19 @@ class DeliverySettings:
     # one downlink. It is off because those collars cannot announce that they accept such frames. Turn it on
     # if all of them do. See journal/large-fragments.md.
     large_fragments: bool = False
+
+    def __post_init__(self) -> None:
+        region = REGIONS[self.region]
+        data_rate = region.get_rx2_channel(self.rx2_spreading_factor).data_rate
+        if (limit := region.downlink_payload_limits.get(data_rate, 0)) < MIN_DOWNLINK_BYTES:
+            raise ValueError(
+                f"in {self.region}, rx2_spreading_factor {self.rx2_spreading_factor} carries {limit} bytes, "
+                f"but a fragment needs {MIN_DOWNLINK_BYTES}; set RX2 to SF9 (DR3) here and on the server"
+            )
+
+    def is_outside_region(self, uplink_frequency_hz: int) -> bool:
+        """A frequency of 0 is unknown."""
+        return uplink_frequency_hz != 0 and uplink_frequency_hz not in REGIONS[self.region].uplink_range_hz
 
     @property
     def max_downlink_rate(self) -> float:

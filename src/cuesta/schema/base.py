@@ -35,12 +35,14 @@ _MAX_LOCATION_PART_LENGTH = 64
 
 _CONTROL_CHARACTERS = r"\x00-\x1f\x7f-\x9f"
 _RANCH_ID_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._-]*$"
+_NETWORK_ID_PATTERN = r"^[a-z0-9][a-z0-9-]*$"
 _RESOURCE_ID_PATTERN = rf"^[^{_CONTROL_CHARACTERS}/. ][^{_CONTROL_CHARACTERS}/]*$"
 _NAME_PATTERN = rf"^ *[^{_CONTROL_CHARACTERS} ][^{_CONTROL_CHARACTERS}]*$"
 _DEV_EUI_PATTERN = r"^[0-9A-Fa-f]{16}$"
 _KEY_PATTERN = r"^[0-9A-Fa-f]{32}$"
 _PATTERN_MESSAGES = {
     _RANCH_ID_PATTERN: "must be ASCII letters, digits, '.', '_' and '-', and start with a letter or digit",
+    _NETWORK_ID_PATTERN: "must be lowercase ASCII letters, digits and '-', and must not start with '-'",
     _RESOURCE_ID_PATTERN: "must not be empty, contain '/' or control characters, or start with '.' or ' '",
     _NAME_PATTERN: "must not contain a control character, and must not be blank",
     _DEV_EUI_PATTERN: "must be 16 hexadecimal digits",
@@ -51,6 +53,9 @@ _PATTERN_MESSAGES = {
 RanchId = Annotated[str, StringConstraints(max_length=MAX_ID_LENGTH, pattern=_RANCH_ID_PATTERN)]
 # An id is any text that can be one segment of a URL path.
 ResourceId = Annotated[str, StringConstraints(max_length=MAX_ID_LENGTH, pattern=_RESOURCE_ID_PATTERN)]
+NetworkId = Annotated[str, StringConstraints(max_length=32, pattern=_NETWORK_ID_PATTERN)]
+# The id can start with that of a network.
+GatewayId = Annotated[str, StringConstraints(max_length=2 * MAX_ID_LENGTH, pattern=_RESOURCE_ID_PATTERN)]
 Name = Annotated[str, StringConstraints(min_length=1, max_length=200, pattern=_NAME_PATTERN)]
 DevEui = Annotated[str, StringConstraints(pattern=_DEV_EUI_PATTERN, to_upper=True)]
 CollarName = Annotated[Name, Field(description="A DevEUI, or the ear tag of an active collar.")]

@@ -6,7 +6,7 @@ from typing import Annotated, Any
 from pydantic import AfterValidator, Field
 
 from cuesta.event_types import EventType
-from cuesta.schema.base import Name, RequestModel, ResponseModel
+from cuesta.schema.base import Name, NetworkId, RequestModel, ResponseModel
 from cuesta.time_zones import list_time_zone_names
 
 
@@ -25,6 +25,10 @@ class RanchRequest(RequestModel):
     name: Name | None = Field(default=None, description="By default, the id.")
     queue_limit: Annotated[int, Field(strict=True, ge=1, le=10_000_000)] | None = None
     time_zone: TimeZoneName | None = None
+    network_id: NetworkId | None = Field(
+        default=None, description="If the ranch has collars, its present network becomes the previous one."
+    )
+    previous_network_id: None = Field(default=None, description="An explicit null ends a move.")
 
 
 class Ranch(ResponseModel):
@@ -36,6 +40,8 @@ class Ranch(ResponseModel):
     collar_count: int
     synced_count: int
     unreachable_count: int
+    network_id: str
+    previous_network_id: str | None = Field(description="It serves the collars that have not rejoined yet.")
 
 
 class UtcOffset(ResponseModel):
@@ -51,6 +57,12 @@ class RanchDetail(Ranch):
     )
     time: datetime = Field(description="The backend's clock, which decides what is due.")
     owner: str | None = Field(description="The node that delivers the ranch's fences, if it answered.")
+    moved_collar_count: int | None = Field(
+        default=None, description="During a move, the collars whose latest uplink came through `network_id`."
+    )
+    wrong_region_collar_count: int | None = Field(
+        default=None, description="The collars whose latest uplink was outside their network's region."
+    )
 
 
 class Event(ResponseModel):

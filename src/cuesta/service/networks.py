@@ -28,6 +28,7 @@ class Network:
     token_digests: tuple[str, ...] = ()
     # This maps the server's id of a gateway to the qualified id that it has on another network.
     shared_gateways: Mapping[str, str] = field(default_factory=dict)
+    name: str | None = None
 
     @cached_property
     def prefix(self) -> str:
@@ -68,7 +69,7 @@ def build_networks(default: Network, records: Iterable[NetworkRecord]) -> dict[s
 
     A server counts only its own frames, so the backend enforces the duty cycle wherever a gateway is shared.
     """
-    networks = {each.network_id: _build_network(each, default.delivery) for each in records}
+    networks = {each.network_id: build_network(each, default.delivery) for each in records}
     sharing_ids = {
         network_id
         for network in networks.values()
@@ -83,7 +84,8 @@ def build_networks(default: Network, records: Iterable[NetworkRecord]) -> dict[s
     return networks
 
 
-def _build_network(record: NetworkRecord, node_settings: DeliverySettings) -> Network:
+def build_network(record: NetworkRecord, node_settings: DeliverySettings) -> Network:
+    """Raise ValueError if the settings contradict each other."""
     values: dict[str, Any] = record.settings | {name: getattr(node_settings, name) for name in _POLICY_FIELDS}
     return Network(
         record.network_id,
@@ -93,4 +95,5 @@ def _build_network(record: NetworkRecord, node_settings: DeliverySettings) -> Ne
         record.secrets.gateway_broker_url,
         token_digests=record.token_digests,
         shared_gateways=values["shared_gateways"],
+        name=values["name"],
     )

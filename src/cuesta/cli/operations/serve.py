@@ -143,24 +143,24 @@ def serve(
     Give secrets as variables: other users of the machine can read a command line.
     """
     _refuse_misspelled_variables(context, min_similarity=0 if check else _MIN_TYPO_SIMILARITY)
-    delivery = DeliverySettings(
-        network_server=network_server.value,
-        region=region,
-        rx2_spreading_factor=rx2_spreading_factor,
-        rx1_delay_s=rx1_delay_s,
-        rx_window=rx_window,
-        downlink_tx_power_dbm=downlink_tx_power_dbm,
-        basics_station=basics_station,
-        max_downlinks_per_minute=max_downlinks_per_minute,
-        duty_cycle_model=duty_cycle_model,
-        network_enforces_duty_cycle=network_enforces_duty_cycle,
-        scheduler=scheduler,
-        encoding=encoding,
-        poll_hints=poll_hints,
-        group_delivery=group_delivery,
-        large_fragments=large_fragments,
-    )
     try:
+        delivery = DeliverySettings(
+            network_server=network_server.value,
+            region=region,
+            rx2_spreading_factor=rx2_spreading_factor,
+            rx1_delay_s=rx1_delay_s,
+            rx_window=rx_window,
+            downlink_tx_power_dbm=downlink_tx_power_dbm,
+            basics_station=basics_station,
+            max_downlinks_per_minute=max_downlinks_per_minute,
+            duty_cycle_model=duty_cycle_model,
+            network_enforces_duty_cycle=network_enforces_duty_cycle,
+            scheduler=scheduler,
+            encoding=encoding,
+            poll_hints=poll_hints,
+            group_delivery=group_delivery,
+            large_fragments=large_fragments,
+        )
         settings = NodeSettings(
             host=host,
             port=port,

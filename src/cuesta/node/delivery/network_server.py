@@ -5,7 +5,7 @@ from functools import partial
 from urllib.parse import urljoin, urlsplit
 
 from cuesta.domain.network_ids import DEFAULT_NETWORK_ID
-from cuesta.integrations.dialect import Dialect, validate_base_url
+from cuesta.integrations.dialect import Dialect
 from cuesta.integrations.errors import (
     NetworkServerError,
     NetworkServerUnavailableError,
@@ -13,8 +13,6 @@ from cuesta.integrations.errors import (
     RateLimitedError,
     ServiceRefusedError,
 )
-from cuesta.integrations.queue_client import QueueClient
-from cuesta.integrations.ranch_urls import RanchUrls
 from cuesta.integrations.reachability import ServerProbe
 from cuesta.lorawan.events import QueueUpdate
 from cuesta.lorawan.multicast import MulticastFrame
@@ -23,9 +21,7 @@ from cuesta.node.networks.clients import NetworkClients
 from cuesta.node.networks.table import NetworkTable
 from cuesta.node.observability.metrics import Metrics
 from cuesta.reconciler.downlinks.machine import Signal
-from cuesta.reconciler.settings import DeliverySettings
 from cuesta.service.logs import ThrottledWarning
-from cuesta.service.networks import Network
 from cuesta.service.runtime.tasks import BackgroundTasks
 
 
@@ -44,7 +40,6 @@ class NetworkServer:
         default = networks.by_id[DEFAULT_NETWORK_ID]
         dialect, key = Dialect(default.delivery.network_server), default.key
         url, ranch_urls = default.url, default.ranch_urls
-        self._default_urls = RanchUrls(url, ranch_urls, validate_base_url)
         self.probes: dict[str, ServerProbe] = {}  # The key is a name that is the same on every node.
         self._probed_urls: set[str] = set()
         self._configured_ranch_ids = ranch_urls.keys()
@@ -82,24 +77,15 @@ class NetworkServer:
             await self.multicast.send_frame(ranch_id, frame)
         self._sent_frame_counter.inc()
 
-    def get_network(self, ranch_id: str) -> Network:
-        return self.networks.get_ranch_network(ranch_id)
-
-    def get_settings(self, ranch_id: str) -> DeliverySettings:
-        return self.get_network(ranch_id).delivery
-
-    def get_server_key(self, ranch_id: str) -> tuple[str, str | None]:
-        """Return a value that is equal for the ranches of one server."""
-        return self.get_network(ranch_id).network_id, self._get_queues(ranch_id).get_url(ranch_id)
-
-    def _get_queues(self, ranch_id: str) -> QueueClient:
-        return self._clients.get_queue_client(ranch_id)
+    def get_url(self, network_id: str, ranch_id: str) -> str | None:
+        is_deleted = network_id not in self.networks.by_id
+        return None if is_deleted else self._clients.get_queue_client(network_id).get_url(ranch_id)
 
     def add_probes(self, new_ranch_ids: Iterable[str]) -> None:
         """Add a probe for each host of the default network. Nodes can reach one by different addresses."""
         first_ranch_ids: dict[str, str] = {}
         for ranch_id in (*self._unprobed_ranch_ids, *new_ranch_ids):
-            if url := self._default_urls.get_url(ranch_id):
+            if url := self.get_url(DEFAULT_NETWORK_ID, ranch_id):
                 first_ranch_ids.setdefault(url, ranch_id)
         self._unprobed_ranch_ids = []
         for url, ranch_id in first_ranch_ids.items():
@@ -110,11 +96,11 @@ class NetworkServer:
                 self.probes[name] = self._create_probe(host_url)
 
     async def fetch_counters(
-        self, ranch_id: str, dev_euis: list[str]
+        self, network_id: str, ranch_id: str, dev_euis: list[str]
     ) -> list[DownlinkCounters | NetworkServerError]:
         """Return the counters of a prefix of `dev_euis`, from the server of `ranch_id`."""
         try:
-            results = await self._get_queues(ranch_id).fetch_counters(ranch_id, dev_euis)
+            results = await self._clients.get_queue_client(network_id).fetch_counters(ranch_id, dev_euis)
         except NetworkServerError as error:
             results = [error]
         for result in results:
@@ -122,14 +108,15 @@ class NetworkServer:
                 self._tasks.record_failure("fetch_counters", result)
         return results
 
-    async def fetch_frame_log(self, ranch_id: str, dev_eui: str) -> FrameLog:
+    async def fetch_frame_log(self, network_id: str, ranch_id: str, dev_eui: str) -> FrameLog:
         try:
-            log = await self._get_queues(ranch_id).fetch_frame_log(ranch_id, dev_eui)
+            log = await self._clients.get_queue_client(network_id).fetch_frame_log(ranch_id, dev_eui)
         except NetworkServerError as error:
             self._tasks.record_failure("fetch_frame_log", error, ranch_id=ranch_id)
             return FrameLog()
-        for frame in (*log.join_accepts, *log.answers):
-            frame.gateway_id = self.get_network(ranch_id).qualify_gateway_id(frame.gateway_id)
+        if network := self.networks.by_id.get(network_id):
+            for frame in (*log.join_accepts, *log.answers):
+                frame.gateway_id = network.qualify_gateway_id(frame.gateway_id)
         return log
 
     async def fetch_gateway_hours(

@@ -43,7 +43,7 @@ class CounterReads:
         self._server = server
         self._tasks = tasks
         self._clock = clock
-        self._batchers: dict[object, _CounterBatcher] = {}  # The key identifies the server.
+        self._batchers: dict[tuple[str, str | None], _CounterBatcher] = {}  # By network id and URL.
         self._running: set[OtherDownlinks] = set()
         self._unknown_devices: dict[str, OtherDownlinks] = {}  # The key is the ranch in the webhook's URL.
 
@@ -52,11 +52,15 @@ class CounterReads:
         settings = network.delivery
         if not settings.must_enforce_duty_cycle:
             return
-        if ranch_id not in self._ranches.gateways or self._server.get_settings(ranch_id) is not settings:
+        if (
+            ranch_id not in self._ranches.gateways
+            or self._ranches.networks.get_ranch_network(ranch_id) is not network
+        ):
             ranch_id = network.prefix
         downlinks = self._unknown_devices.get(ranch_id)
-        if downlinks is None or downlinks.settings is not settings:
+        if downlinks is None or (downlinks.network_id, downlinks.settings) != (network.network_id, settings):
             downlinks = OtherDownlinks(settings, self._ranches.gateways[ranch_id])
+            downlinks.network_id = network.network_id
             self._unknown_devices[ranch_id] = downlinks
         now = self._clock.get_time(ranch_id)
         if isinstance(event, Uplink):
@@ -77,9 +81,10 @@ class CounterReads:
     async def read_overdue_devices(self) -> None:
         """Charge the answers to uplinks whose webhooks have reached no node."""
         owners = [
-            (each.ranch_id, each.reconciler.other_downlinks)
+            (each.ranch_id, server.other_downlinks)
             for each in self._ranches.list_all()
             if each.is_active
+            for server in each.reconciler.servers
         ]
         await asyncio.gather(
             *(
@@ -93,9 +98,9 @@ class CounterReads:
     async def _read_overdue_device(
         self, ranch_id: str, downlinks: OtherDownlinks, dev_eui: str, accounted_timestamp: float
     ) -> None:
-        counters = await asyncio.shield(self._get_batcher(ranch_id).submit(object(), dev_eui))
+        counters = await asyncio.shield(self._get_batcher(ranch_id, downlinks).submit(object(), dev_eui))
         if isinstance(counters, DownlinkCounters) and downlinks.has_unheard_frames(dev_eui, counters):
-            log = await self._server.fetch_frame_log(ranch_id, dev_eui)
+            log = await self._server.fetch_frame_log(downlinks.network_id, ranch_id, dev_eui)
             now = self._clock.get_time(ranch_id)
             downlinks.charge_unheard_frames(dev_eui, counters, log, accounted_timestamp, now)
 
@@ -118,9 +123,10 @@ class CounterReads:
         self, ranch_id: str, downlinks: OtherDownlinks, dev_euis: list[str], now: float
     ) -> None:
         async def charge_frames(dev_eui: str, read: CounterRead) -> None:
-            downlinks.charge_frames(read, await self._server.fetch_frame_log(ranch_id, dev_eui), now)
+            log = await self._server.fetch_frame_log(downlinks.network_id, ranch_id, dev_eui)
+            downlinks.charge_frames(read, log, now)
 
-        batcher = self._get_batcher(ranch_id)
+        batcher = self._get_batcher(ranch_id, downlinks)
         # Each key is unique, because the result of a read that is already in flight would be too old.
         results = [batcher.submit(object(), dev_eui) for dev_eui in dev_euis]
         log_reads = []
@@ -136,12 +142,10 @@ class CounterReads:
         if log_reads:
             await asyncio.wait(log_reads)
 
-    def _get_batcher(self, ranch_id: str) -> _CounterBatcher:
-        key = self._server.get_server_key(ranch_id)
+    def _get_batcher(self, ranch_id: str, downlinks: OtherDownlinks) -> _CounterBatcher:
+        key = downlinks.network_id, self._server.get_url(downlinks.network_id, ranch_id)
         if key not in self._batchers:
-            fetch_batch = partial(
-                self._server.fetch_counters, self._server.get_network(ranch_id).prefix or ranch_id
-            )
+            fetch_batch = partial(self._server.fetch_counters, downlinks.network_id, ranch_id)
             self._batchers[key] = Batcher(
                 fetch_batch, self._tasks, min_interval_s=0.0, max_batch_size=MAX_BATCH_SIZE
             )

@@ -52,8 +52,8 @@ class NetworkClients:
         self._clients = {DEFAULT_NETWORK_ID: _Clients(networks.by_id[DEFAULT_NETWORK_ID])}
         networks.listeners.append(self._close_clients)
 
-    def get_queue_client(self, ranch_id: str) -> QueueClient:
-        return self._get_clients(self._networks.get_ranch_network(ranch_id).network_id).queues
+    def get_queue_client(self, network_id: str) -> QueueClient:
+        return self._get_clients(network_id).queues
 
     def locate_gateway(self, gateway_id: str) -> tuple[QueueClient, str]:
         """Return the client of the only server that uses the gateway, and that server's id of it."""

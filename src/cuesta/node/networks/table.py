@@ -39,9 +39,7 @@ class NetworkTable:
         )
 
     def get_ranch_network(self, ranch_id: str) -> Network:
-        """`ranch_id` may also be a network's prefix, which stands for its devices without a ranch."""
-        network_id = self.ranch_network_ids.get(ranch_id) or split_qualified_id(ranch_id)[0]
-        return self.by_id.get(network_id, self._default)
+        return self.by_id.get(self.ranch_network_ids.get(ranch_id, DEFAULT_NETWORK_ID), self._default)
 
     def get_source_network(self, source: str) -> Network:
         if network := self._by_source.get(source):
@@ -70,8 +68,12 @@ class NetworkTable:
 
     def set_records(self, revision: int, records: list[NetworkRecord]) -> None:
         previous = self.by_id
+        # Settings are cached and compared by identity, and new ones reload the network's ranches.
+        settings = {astuple(each.delivery): each.delivery for each in previous.values()}
         self.by_id = networks = {
-            network_id: _reuse_settings(network, previous.get(network_id))
+            network_id: replace(
+                network, delivery=settings.setdefault(astuple(network.delivery), network.delivery)
+            )
             for network_id, network in build_networks(self._default, records).items()
         }
         sources = {digest: network for network in networks.values() for digest in network.token_digests}
@@ -84,10 +86,3 @@ class NetworkTable:
         changed_ids = {key for key in previous.keys() | networks if previous.get(key) != networks.get(key)}
         for listener in self.listeners:
             listener(changed_ids)
-
-
-def _reuse_settings(network: Network, previous: Network | None) -> Network:
-    """Settings are compared by identity, and new ones reload the network's ranches."""
-    if previous and astuple(previous.delivery) == astuple(network.delivery):
-        return replace(network, delivery=previous.delivery)
-    return network

@@ -32,7 +32,7 @@ from cuesta.protocol.records import CollarRecord, Contact
 from cuesta.reconciler.airtime.gateways import GatewayTable, RanchGateways
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.service.connections.messages import MAX_TAKEOVER_AGE_S, Hints
-from cuesta.service.logs import logger
+from cuesta.service.logs import ThrottledWarning, logger
 from cuesta.service.membership.placement import Placement
 from cuesta.service.networks import Network, build_default_network
 from cuesta.service.overload import CATCH_UP_TIMEOUT_S
@@ -147,6 +147,7 @@ class Ranches:
         self.gateway_table.get_settings = self.networks.get_gateway_settings
         self.gateways: dict[str, RanchGateways] = defaultdict(lambda: RanchGateways(self.gateway_table))
         self._settings = settings
+        self._region_warning = ThrottledWarning("wrong_region")
         self._database = database
         self._ownership = ownership
         self._tasks = tasks
@@ -334,8 +335,21 @@ class Ranches:
                 ):
                     ranch.invalidate()
 
-    def _create_reconciler(self, ranch_id: str, network: Network) -> RanchReconciler:
-        return RanchReconciler(network.delivery, self.gateways[ranch_id], Keyring(self._settings.fleet_key))
+    def _create_reconciler(
+        self, ranch_id: str, network: Network, previous: Network | None = None
+    ) -> RanchReconciler:
+        keyring = Keyring(self._settings.fleet_key)
+        previous_settings = previous.delivery if previous else None
+        reconciler = RanchReconciler(network.delivery, self.gateways[ranch_id], keyring, previous_settings)
+        for server, each in zip(reconciler.servers, filter(None, (network, previous)), strict=True):
+            if server.other_downlinks:
+                server.other_downlinks.network_id = each.network_id
+        reconciler.report_wrong_region = lambda uplink: self._region_warning.log(
+            ranch_id=ranch_id,
+            dev_eui=uplink.dev_eui,
+            reason=f"{uplink.frequency_hz} Hz is outside the network's region, so no downlink is sent",
+        )
+        return reconciler
 
     def _get_or_add(self, ranch_id: str) -> LoadedRanch:
         ranch = self._ranches.get(ranch_id)
@@ -427,7 +441,7 @@ class Ranches:
             ranch.network = self.networks.by_id[changes.network_id]
             ranch.previous_network = self.networks.by_id.get(changes.previous_network_id or "")
             self.networks.ranch_network_ids[ranch.ranch_id] = changes.network_id
-            ranch.reconciler = self._create_reconciler(ranch.ranch_id, ranch.network)
+            ranch.reconciler = self._create_reconciler(ranch.ranch_id, ranch.network, ranch.previous_network)
             ranch.unapplied_records = {}
             if ranch.is_active:
                 ranch.reconciler.owned_since = self._clock.get_time(ranch.ranch_id)

@@ -21,6 +21,7 @@ from cuesta.node.delivery.groups import GroupRunner
 from cuesta.node.gateways.counter_reads import CounterReads
 from cuesta.node.ranches.registry import LoadedRanch, Ranches
 from cuesta.node.webhooks.pending import Deadlines, PendingOutcome, WebhookOutcome, build_store_error
+from cuesta.reconciler.ranch import Commands
 from cuesta.service import overload
 from cuesta.service.http.asgi import HttpError
 from cuesta.service.runtime.loop_monitor import LoopMonitor
@@ -85,10 +86,12 @@ class Ingestion:
             return None
         overload.check_ranch_capacity(ranch.ranch_id, ranch.waiting_webhook_count)
         overload.check_contact_backlog(self._ranches.contact_backlog.contact_count)
-        if source or ranch.network.prefix or ranch.previous_network:
-            self._admit_event(ranch, event, source)
         is_overloaded = self._loop_monitor.is_overloaded
-        commands = ranch.reconciler.handle_event(event, self._clock.get_time(ranch.ranch_id), is_overloaded)
+        now = self._clock.get_time(ranch.ranch_id)
+        if source or ranch.network.prefix or ranch.previous_network:
+            commands = self._handle_network_event(ranch, event, source, now, is_overloaded)
+        else:
+            commands = ranch.reconciler.handle_event(event, now, is_overloaded)
         if other_downlinks := ranch.reconciler.other_downlinks:
             self.counter_reads.start_reads(ranch.ranch_id, other_downlinks)
         commits = self._receipts.start_commits(ranch, commands) if commands else []
@@ -99,13 +102,23 @@ class Ingestion:
             return self._await_writes(ranch, commits, started_at)
         return "handled"
 
-    def _admit_event(self, ranch: LoadedRanch, event: NetworkEvent, source: str) -> None:
+    def _handle_network_event(
+        self, ranch: LoadedRanch, event: NetworkEvent, source: str, now: float, is_overloaded: bool
+    ) -> Commands | None:
         networks = self._ranches.networks
         network = networks.get_source_network(source)
-        if network.network_id not in ranch.network_ids:
+        is_previous = network.network_id != ranch.network.network_id
+        if is_previous and network.network_id not in ranch.network_ids:
             detail = f"collar {event.dev_eui} is in no ranch of network {network.network_id!r}"
             raise HttpError(HTTPStatus.FORBIDDEN, "wrong_network", detail)
         networks.qualify_event(network, event)
+        reconciler = ranch.reconciler
+        if reconciler.previous_server is None:
+            return reconciler.handle_event(event, now, is_overloaded)
+        commands = reconciler.handle_event_during_move(event, now, is_overloaded, is_previous)
+        if other_downlinks := reconciler.previous_server.other_downlinks:
+            self.counter_reads.start_reads(ranch.ranch_id, other_downlinks)
+        return commands
 
     def _may_lose_report(self, ranch: LoadedRanch, event: NetworkEvent) -> bool:
         return isinstance(event, Uplink) and self._ranches.has_unwritten_status(ranch, event.dev_eui)

@@ -15,6 +15,7 @@ from itertools import product
 from math import inf
 
 from cuesta.domain.airtime import FRAME_CHARGE_DURATION_S
+from cuesta.domain.network_ids import DEFAULT_NETWORK_ID
 from cuesta.lorawan.events import DownlinkSent, Join, NetworkEvent, Reception, Uplink
 from cuesta.lorawan.regions import REGIONS
 from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, LoggedDownlink
@@ -46,6 +47,7 @@ class OtherDownlinks:
         self.due_reads: deque[tuple[float, str]] = deque()
         self.overdue = OverdueUplinks()
         self.settings = settings
+        self.network_id = DEFAULT_NETWORK_ID  # The caller sets this, and reads the counters there.
         self._gateways = gateways
         self._devices: dict[str, Device] = {}
         # Devices share equal tuples. One for each would lengthen every full garbage collection.

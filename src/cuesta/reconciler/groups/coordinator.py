@@ -4,7 +4,7 @@ The caller provides the time and the I/O. At `wakeup_at` it calls `take_maintena
 `take_lease_requests`. A maintenance pass saves the result of `plan_regrouping`, and updates the sessions.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 from math import inf
 from random import Random
 from typing import NamedTuple
@@ -81,6 +81,10 @@ class GroupCoordinator:
         if ranch_groups.records:
             self._request_maintenance(0.0)
 
+    def restrict_members(self, dev_euis: Container[str]) -> None:
+        """Only these collars use the network that has the groups' sessions. The caller may change them."""
+        self._formation.network_dev_euis = dev_euis
+
     def update_collar(self, dev_eui: str) -> None:
         delivery = self._backlog.by_collar.get(dev_eui)
         if delivery and (member := self.roster.find_joined_member(delivery.collar)):
@@ -92,6 +96,8 @@ class GroupCoordinator:
 
     def apply_report(self, collar: CollarState, queue_address: str, now: float) -> bytes | None:
         """Process a new report of a collar with the capability. Return the set-up that it needs, if any."""
+        if not self._formation.is_on_network(collar):
+            return self._enrollment.build_setup(collar, None, now)
         self._formation.queue_address = queue_address
         if now >= self._formation_at and self._maintenance_at == inf:
             self._request_maintenance(now)

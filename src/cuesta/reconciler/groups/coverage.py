@@ -29,7 +29,7 @@ _UNHEARD_DEFICIT_DB = 6.0  # A gateway that missed an uplink gets a weaker signa
 _STRONG_SNR_DB = 10.0  # With this ratio, the signal equals the RSSI.
 
 
-@lru_cache(maxsize=16)
+@lru_cache(maxsize=256)
 def list_group_windows(settings: DeliverySettings) -> list[Window]:
     """List the data rates of the RX2 frequency, the fastest first.
 
@@ -40,7 +40,9 @@ def list_group_windows(settings: DeliverySettings) -> list[Window]:
     windows: list[Window] = []
     for channel in map(region.get_rx2_channel, sorted(GATEWAY_SENSITIVITY_DBM)):
         window = find_window(settings, channel)
-        if window and 1000 * window.compute_airtime_s(MAX_FRAGMENT_BYTES) <= MAX_FRAME_DURATION_MS:
+        if not window or window.payload_limit < MAX_FRAGMENT_BYTES:
+            continue
+        if 1000 * window.compute_airtime_s(MAX_FRAGMENT_BYTES) <= MAX_FRAME_DURATION_MS:
             windows.append(window)
             if window.threshold_dbm <= weakest_uplink_dbm:
                 break

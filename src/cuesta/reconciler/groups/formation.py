@@ -1,7 +1,7 @@
 """Decides which groups a ranch retires, and which it forms from the collars that have none."""
 
 from collections import Counter, defaultdict
-from collections.abc import Generator, Iterator
+from collections.abc import Container, Generator, Iterator
 from itertools import islice
 from math import ceil
 from random import Random
@@ -49,14 +49,19 @@ class Formation:
     def __init__(self, settings: DeliverySettings, roster: Roster, links: GroupLinks) -> None:
         # This is the queue address of the latest uplink. It identifies the server's application.
         self.queue_address = ""
+        self.network_dev_euis: Container[str] | None = None  # None stands for all collars.
         self._roster = roster
         self._links = links
         self._layout = BurstLayout(settings)
+
+    def is_on_network(self, collar: CollarState) -> bool:
+        return self.network_dev_euis is None or collar.record.dev_eui in self.network_dev_euis
 
     def can_join(self, collar: CollarState, now: float) -> bool:
         return bool(
             collar.capabilities.has_signed_groups
             and collar.record.herd_id
+            and self.is_on_network(collar)
             and collar.has_reliable_clock
             and collar.spreading_factor in BURST_SLOT_DURATIONS_MS
             and self._layout.get_max_member_count(collar.spreading_factor)

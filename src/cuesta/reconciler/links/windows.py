@@ -10,12 +10,14 @@ from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
 from cuesta.lorawan.events import DownlinkSent, Reception
 from cuesta.lorawan.regions import MAX_MAC_COMMAND_BYTES, REGIONS, RX2_OFFSET_S, Channel, SubBand
 from cuesta.lorawan.sensitivity import get_device_sensitivity_dbm
+from cuesta.protocol.capabilities import MIN_DOWNLINK_BYTES
 from cuesta.reconciler.settings import DeliverySettings
 
 _PREDICTION_SIGMA_DB = 4.5  # Fading differs between the measured uplink and the downlink.
 _ERFC_SCALE_DB = _PREDICTION_SIGMA_DB * sqrt(2)
 # Basics Station applies 0.1% to this sub-band, where the law and the network servers allow 1%.
 _STATION_DUTY_CYCLES = {865_000_000: 0.001}
+_MAX_NETWORK_COUNT = 256  # Networks with equal settings share them, and count once.
 
 
 class Window(Struct, frozen=True, gc=False):
@@ -36,20 +38,24 @@ class Window(Struct, frozen=True, gc=False):
         return erfc((self.threshold_dbm - reception.signal_dbm) / _ERFC_SCALE_DB) / 2
 
 
-@lru_cache(maxsize=1024)
+@lru_cache(maxsize=_MAX_NETWORK_COUNT * 64)
 def list_windows(
     settings: DeliverySettings, frequency_hz: int, spreading_factor: int, bandwidth_hz: int
 ) -> tuple[Window, ...]:
     """List an uplink's windows in the order in which they are tried; none if the region lacks its channel."""
+    if settings.is_outside_region(frequency_hz):
+        return ()
     region = REGIONS[settings.region]
     rx1 = _build_window(
         settings, region.get_rx1_channel(frequency_hz, DataRate(spreading_factor, bandwidth_hz))
     )
     rx2 = _build_window(settings, region.get_rx2_channel(settings.rx2_spreading_factor), RX2_OFFSET_S)
+    if rx1 and rx2 and rx1.payload_limit < MIN_DOWNLINK_BYTES and settings.profile.selects_window:
+        return (rx2,)  # Under a dwell time limit, the server skips a window that is too short for the item.
     return ((rx1, rx2), (rx1,), (rx2,))[settings.rx_window] if rx1 and rx2 else ()
 
 
-@lru_cache(maxsize=16)
+@lru_cache(maxsize=_MAX_NETWORK_COUNT)
 def list_slowest_windows(settings: DeliverySettings) -> tuple[Window, ...]:
     """List, for each sub-band, the slowest window that any uplink can open."""
     region = REGIONS[settings.region]
@@ -69,7 +75,7 @@ def find_reported_window(settings: DeliverySettings, event: DownlinkSent) -> Win
     return find_window(settings, Channel(event.frequency_hz, data_rate))
 
 
-@lru_cache(maxsize=1024)
+@lru_cache(maxsize=_MAX_NETWORK_COUNT * 64)
 def find_window(settings: DeliverySettings, channel: Channel) -> Window | None:
     """Return None if the region has no such downlink channel."""
     is_rx2 = channel == REGIONS[settings.region].get_rx2_channel(settings.rx2_spreading_factor)

@@ -6,20 +6,21 @@ from math import inf
 from cuesta.delivery_states import WaitingReason
 from cuesta.domain.timestamps import MAX_WEBHOOK_LATENCY_S
 from cuesta.lorawan.events import Reception, Uplink
-from cuesta.lorawan.regions import MAX_MAC_COMMAND_BYTES
+from cuesta.lorawan.regions import MAX_MAC_COMMAND_BYTES, MIN_PAYLOAD_LIMIT_BYTES
 from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES
 from cuesta.protocol.fragment import NO_HINT
 from cuesta.protocol.report import TransferState
 from cuesta.reconciler.airtime.gateways import SAMPLE_LIMIT, RanchGateways
 from cuesta.reconciler.collars.state import CollarState
-from cuesta.reconciler.downlinks.answers import Answer, Answers
+from cuesta.reconciler.downlinks.answers import Answer
 from cuesta.reconciler.downlinks.machine import FragmentKey
 from cuesta.reconciler.downlinks.tracker import DownlinkTracker
-from cuesta.reconciler.links.routes import MAX_RX2_WEBHOOK_AGE_S, Router, list_candidates
+from cuesta.reconciler.links.routes import MAX_RX2_WEBHOOK_AGE_S, list_candidates
 from cuesta.reconciler.links.windows import Window, compute_duty_cycle_rate, list_windows
+from cuesta.reconciler.network_move import ServerModel
 from cuesta.reconciler.scheduling.airtime_scheduler import AirtimeScheduler
 from cuesta.reconciler.scheduling.scheduler import GreedyScheduler, Scheduler, WindowScheduler
-from cuesta.reconciler.settings import DeliverySettings, SchedulerName
+from cuesta.reconciler.settings import SchedulerName
 from cuesta.reconciler.transfers.backlog import Backlog
 from cuesta.reconciler.transfers.delivery import Delivery
 from cuesta.reconciler.transfers.target_selection import select_target
@@ -30,19 +31,20 @@ _MAX_OWNER_OVERLAP_S = 60.0  # This includes a failover of the database.
 
 
 class Dispatcher:
-    def __init__(self, settings: DeliverySettings, gateways: RanchGateways, tracker: DownlinkTracker) -> None:
+    def __init__(self, server: ServerModel, gateways: RanchGateways, tracker: DownlinkTracker) -> None:
         self.gateways = gateways
         self.backlog = Backlog(gateways)
-        self.router = Router(settings, gateways, tracker.sent_events)
-        self.answers = Answers(settings, gateways, tracker)
+        self.select_server(server)
         self._tracker = tracker
-        self._settings = settings
         self._scheduler: Scheduler = {
             SchedulerName.AIRTIME: AirtimeScheduler(self.router),
             SchedulerName.GREEDY: GreedyScheduler(),
             SchedulerName.WINDOW: WindowScheduler(),
-        }[settings.scheduler]
+        }[server.settings.scheduler]
         self._first_uplink_at = inf
+
+    def select_server(self, server: ServerModel) -> None:
+        self._settings, self.router, self.answers = server.settings, server.router, server.answers
 
     def record_uplink(self, collar: CollarState, uplink: Uplink, frame_gap: int, elapsed_s: float) -> None:
         """Record the new uplink that `collar` reflects, `frame_gap` frames after the previous one."""
@@ -157,7 +159,7 @@ class Dispatcher:
         if profile.can_delete_items and not self._tracker.get_queue(collar.record.dev_eui).is_displaced:
             return limit
         frame_limit = max(window.payload_limit for window in windows) if profile.selects_window else limit
-        return min(limit, frame_limit - MAX_MAC_COMMAND_BYTES)
+        return min(limit, max(frame_limit - MAX_MAC_COMMAND_BYTES, MIN_PAYLOAD_LIMIT_BYTES))
 
     def _prepare_answer(
         self, collar: CollarState, uplink: Uplink, receptions: Sequence[Reception], arrived_at: float
@@ -175,6 +177,8 @@ class Dispatcher:
         answer.is_release = _is_release(delivery)
         if answer.windows:
             self.limit_payload(delivery, answer.windows)
+        elif self._settings.is_outside_region(uplink.frequency_hz):
+            return WaitingReason.WRONG_REGION
         transfer = delivery.plan.transfer
         queue = self._tracker.get_queue(delivery.collar.record.dev_eui)
         missing_indices = delivery.list_missing_fragments(transfer)

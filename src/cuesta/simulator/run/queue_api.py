@@ -149,7 +149,10 @@ class _ChirpStackServer(_QueueServer):
         gateway_service.GetMetrics = self._get_metrics
         gateway_service.Get = self._get_gateway
         internal_service.StreamGatewayFrames = _refuse_method
+        profile_service = api.DeviceProfileServiceServicer()
+        profile_service.ListAdrAlgorithms = self._list_adr_algorithms
         server = grpc.aio.server()
+        api.add_DeviceProfileServiceServicer_to_server(profile_service, server)
         api.add_GatewayServiceServicer_to_server(gateway_service, server)
         api.add_InternalServiceServicer_to_server(internal_service, server)
         api.add_DeviceServiceServicer_to_server(service, server)
@@ -183,6 +186,10 @@ class _ChirpStackServer(_QueueServer):
         await self._check_key(context)
         timestamp = max((report.timestamp for report in self._list_statistics(message.gateway_id)), default=0)
         return api.GetGatewayResponse(last_seen_at={"seconds": int(timestamp)})
+
+    async def _list_adr_algorithms(self, message: Any, context: Any) -> Any:
+        await self._check_key(context)
+        return api.ListDeviceProfileAdrAlgorithmsResponse()
 
     async def _get_metrics(self, message: Any, context: Any) -> Any:
         await self._check_key(context)

@@ -57,7 +57,7 @@ async def _create_profile(
     profile = api.DeviceProfile(
         tenant_id=tenant_id,
         name=name,
-        region=scenario.radio.region,
+        region=scenario.radio.region.partition("-")[0],
         mac_version="LORAWAN_1_0_4",
         reg_params_revision="RP002_1_0_3",
         adr_algorithm_id="default",

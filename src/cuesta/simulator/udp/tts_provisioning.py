@@ -10,7 +10,13 @@ from cuesta.simulator.udp.creation import complete_creation
 from cuesta.simulator.udp.frames import Identity
 from cuesta.simulator.udp.inventory import Inventory
 
-_FREQUENCY_PLANS = {"EU868": "EU_863_870", "US915": "US_902_928_FSB_2", "AU915": "AU_915_928_FSB_2"}
+_FREQUENCY_PLANS = {
+    "EU868": "EU_863_870",
+    "US915": "US_902_928_FSB_2",
+    "AU915": "AU_915_928_FSB_2",
+    "AS923-1": "AS_923_925_TTN_AU",
+    "AS923-1-DWELL": "AS_923_925",
+}
 
 
 async def provision_tts(

@@ -19,6 +19,8 @@ class RanchSummary:
     collar_count: int
     synced_count: int
     unreachable_count: int
+    network_id: str
+    previous_network_id: str | None
 
 
 async def get_ranch_summary(database: Database, ranch_id: str, clock: Clock) -> RanchSummary:
@@ -49,6 +51,8 @@ async def _summarize_ranches(
             collar_count=sum(group.collar_count for group in groups),
             synced_count=sum(group.collar_count for group in groups if group.facts.is_synced),
             unreachable_count=sum(group.collar_count for group in groups if group.facts.is_unreachable),
+            network_id=ranch.network_id,
+            previous_network_id=ranch.previous_network_id,
         )
         summaries.append(summary)
     return summaries

@@ -55,6 +55,15 @@ async def list_serving_network_ids(database: Database, ranch_ids: Collection[str
     return {row[0]: row[1] for row in rows}
 
 
+async def count_ranches(database: Database) -> dict[str, tuple[int, int]]:
+    """Return, by network id, the number of its ranches and of those that are leaving it."""
+    rows = await database.fetch(
+        """SELECT id, count(*) FILTER (WHERE id = network_id), count(*) FILTER (WHERE id <> network_id)
+        FROM ranches, unnest(array_remove(ARRAY[network_id, previous_network_id], NULL)) id GROUP BY id"""
+    )
+    return {row[0]: (row[1], row[2]) for row in rows}
+
+
 def _build_record(row: Record, fleet_key: bytes) -> NetworkRecord:
     secrets = decrypt_secrets(fleet_key, row["network_id"], row["secrets"])
     return NetworkRecord(row["network_id"], row["settings"], secrets, tuple(row["token_digests"]))

@@ -23,6 +23,8 @@ Action = Literal[
     "destination_saved",
     "destination_changed",
     "destination_removed",
+    "network_saved",
+    "network_removed",
 ]
 
 

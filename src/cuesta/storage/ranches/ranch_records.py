@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from cuesta.storage.connection.database import Connection, Database, get_changed_ranch_ids
 from cuesta.storage.errors import ConflictError, NotFoundError
 from cuesta.storage.ranches.attempts import Attempt, claim_request
+from cuesta.storage.ranches.ranch_networks import move_ranch
 
 DEFAULT_QUEUE_LIMIT = 10_000  # This is twice the collars of the cooperative's largest ranch.
 DEFAULT_TIME_ZONE = "UTC"
@@ -19,6 +20,8 @@ class RanchRecord:
     recorded_since: float | None  # The history of herds and ear tags starts here, if not with the ranch.
     pruned_until: float | None
     incidents_since: float | None  # Incidents that ended earlier were not recorded.
+    network_id: str
+    previous_network_id: str | None
 
 
 _SELECT = f"SELECT {', '.join(RanchRecord.__dataclass_fields__)} FROM ranches"
@@ -37,6 +40,8 @@ async def put_ranch(
     time_zone: str | None = None,
     attempt: Attempt | None = None,
     must_be_new: bool = False,
+    network_id: str | None = None,
+    ends_move: bool = False,
 ) -> bool:
     """Create or update a ranch, and return whether it was created. None keeps a value."""
     async with database.write() as connection:
@@ -56,6 +61,8 @@ async def put_ranch(
             time_zone,
             queue_limit,
         )
+        if network_id or ends_move:
+            await move_ranch(connection, ranch_id, network_id, ends_move)
     return is_created
 
 

@@ -1,6 +1,6 @@
 """What a restore keeps of the database that it replaces.
 
-That is keys, access, notification destinations, airtime and the order of each collar's uplinks.
+That is keys, access, notification destinations, networks, airtime and the order of each collar's uplinks.
 """
 
 from dataclasses import dataclass
@@ -15,6 +15,7 @@ from cuesta.storage.restore.restored_destinations import (
     suspend_unknown_destinations,
 )
 from cuesta.storage.restore.restored_keys import copy_changed_keys, keep_changed_keys
+from cuesta.storage.restore.restored_networks import keep_replaced_networks
 from cuesta.storage.restore.restored_tokens import suspend_unknown_tokens
 
 
@@ -29,6 +30,8 @@ class ReplacedState:
     destinations: str
     airtime_charges: str
     airtime_reserves: str
+    networks: str
+    ranches: str
 
     @classmethod
     async def fetch(cls, connection: Connection) -> Self:
@@ -77,6 +80,8 @@ class ReplacedState:
             )""",
             self.installation,
         )
+        if adds_rows:
+            await keep_replaced_networks(connection, self.networks, self.ranches)
         await suspend_unknown_tokens(connection, ReplacedRows(self.tokens, adds_rows))
         await suspend_unknown_destinations(
             connection, ReplacedRows(self.destinations, adds_rows), is_replaced_later

@@ -12,6 +12,13 @@ const describeConflict = () => translate("Not saved: someone else changed this m
 const describeNarrowStrips = () => translate("A strip would be too narrow for a fence. Choose fewer strips.");
 const describeOutage = () => translate("The server is not available at the moment.");
 
+const NETWORK_FIELD_PROBLEMS = new Map([
+  ["url", translate("No such server answers at this address.")],
+  ["key", translate("The key is missing, or the server refuses it.")],
+  ["region", translate("In this radio region, RX2 needs a spreading factor of 9 or less.")],
+  ["gateway_broker_url", translate("Only ChirpStack has a broker, and its address starts with mqtt.")],
+]);
+
 // Each entry is (parameters, error) => text.
 const PROBLEMS = {
   network_error: () => translate("The server cannot be reached. Check your connection."),
@@ -57,6 +64,14 @@ const PROBLEMS = {
   destination_exists: (parameters) => translate("A destination called {name} already exists.", parameters),
   undelivered_events: () => translate("Not deleted: it has alerts that were never delivered."),
   ranch_exists: () => translate("Another ranch has that identifier."),
+  network_exists: () => translate("Another network has that identifier."),
+  default_network: () => translate("The settings of the cooperative's servers define this network."),
+  invalid_network: ({ field }) => NETWORK_FIELD_PROBLEMS.get(field),
+  invalid_shared_gateway: (parameters) => translate("Gateway {gateway_id} cannot be shared like that.", parameters),
+  network_in_use: () => translate("A ranch still uses this network."),
+  unknown_network: () => translate("This no longer exists. Someone may have removed it."),
+  move_in_progress: () => translate("The ranch is still moving from another network. Finish that move first."),
+  webhook_token_limit: () => translate("The network has two tokens. Revoke the previous one first."),
   key_change_forbidden: IMPORT_PROBLEMS.key_change_forbidden,
   key_change: (parameters) =>
     translate("Collar {dev_eui} is registered with another key. Leave the key empty to keep it.", parameters),

@@ -65,6 +65,8 @@ export const COOPERATIVE_ROUTES = {
   forecast: { tab: "forecast", view: ["cooperative/forecast.js", "createForecastView"] },
   more: { tab: "more", view: ["more.js", "createCooperativeMenuView"], ...LIST },
   nodes: { tab: "more", view: ["cooperative/nodes.js", "createNodesView"], ...LIST },
+  networks: { tab: "more", view: ["cooperative/networks.js", "createNetworksView"], ...LIST },
+  network: { tab: "more", view: ["cooperative/networks.js", "createNetworkView"], ...LIST },
   staff: { tab: "more", view: ["people/people.js", "createStaffView"], ...LIST, role: "manager" },
   ...ACCESS_ROUTES,
 };

@@ -13,6 +13,7 @@ const LINKS = {
   notifications: [translate("Notifications"), translate("Who is told when something is wrong")],
   people: [translate("People"), PEOPLE_DETAIL],
   staff: [translate("Staff"), PEOPLE_DETAIL],
+  networks: [translate("Networks"), translate("The network servers, and the ranches of each")],
   nodes: [translate("Servers")],
   "access-log": [translate("Access log"), translate("Who changed access, keys and notifications")],
   devices: [translate("My devices"), translate("Add a device, or revoke a lost one")],
@@ -25,7 +26,7 @@ export function createRanchMenuView(context) {
 
 export function createCooperativeMenuView(context) {
   const managerRoutes = hasRole(context.session.identity, "manager") ? ["staff", "access-log"] : [];
-  return createMenuView(context, ["nodes", ...managerRoutes]);
+  return createMenuView(context, ["networks", "nodes", ...managerRoutes]);
 }
 
 function createMenuView({ session, store, buildLink }, routes) {

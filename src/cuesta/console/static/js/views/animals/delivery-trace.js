@@ -12,6 +12,7 @@ const REASON_LABELS = {
   no_airtime: translate("Waiting for gateway airtime"),
   yielded: translate("Its gateway is serving other collars first"),
   late_webhook: translate("Its last report arrived too late to be answered"),
+  wrong_region: translate("It transmits outside the radio region of its network"),
   server_unavailable: translate("The network server is unavailable"),
   server_rejects: translate("The network server rejects messages to this collar"),
   backing_off: translate("Many attempts have had no effect, so they are now less frequent"),

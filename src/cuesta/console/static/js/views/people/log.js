@@ -22,6 +22,8 @@ const ACTIONS = {
   destination_saved: (entry) => translate("Destination {subject} saved", entry),
   destination_changed: (entry) => translate("Notifications of {subject} changed", entry),
   destination_removed: (entry) => translate("Destination {subject} deleted", entry),
+  network_saved: (entry) => translate("Network {subject} saved", entry),
+  network_removed: (entry) => translate("Network {subject} deleted", entry),
 };
 
 export function createAccessLogView(context) {
