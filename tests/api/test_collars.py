@@ -77,7 +77,7 @@ async def test_collars_are_filtered_by_ear_tag_and_state(ranch):
         ({"age_s": 7200, "battery_percent": 0}, "low_battery"),
         ({"condition": Condition.NOT_RECEIVING}, "not_receiving"),
         ({"condition": Condition.KEY_MISMATCH}, "key_mismatch"),
-        ({"fragment_count": 2, "received_fragment_count": 1}, "awaiting_downlink"),
+        ({"fragment_count": 2}, "awaiting_downlink"),
         ({}, "awaiting_report"),
     ],
 )

@@ -218,8 +218,6 @@ class SampleRanch:
             "reported_version": 0,
             "reported_stored_version": 0,
             "gateway_id": "hill",
-            "rssi_dbm": -100.0,
-            "received_fragment_count": 0,
             "fragment_count": 0,
             "condition": None,
             "capabilities": 0,

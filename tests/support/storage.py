@@ -43,7 +43,7 @@ BULLS = [BULL_1, BULL_2]
 def build_contact(dev_eui, seen_at, **values):
     """Build the contact of a live uplink, with the containment report that the reconciler would add."""
     contact = structs.replace(
-        Contact(dev_eui, seen_at, None, None, None, None, None, "g1", -90.0, 0, 0, None), **values
+        Contact(dev_eui, seen_at, None, None, None, None, None, "g1", 0, None), **values
     )
     if contact.containment in (None, Containment.NOT_ENTERED) or "containment_reports" in values:
         return contact

@@ -210,8 +210,6 @@ class Contact(Struct, frozen=True, gc=False):
     # The unverified version of the collar's scheduled move, or 0 for none.
     reported_stored_version: int | None
     gateway_id: str | None  # The gateway with the strongest signal.
-    rssi_dbm: float | None
-    received_fragment_count: int
     fragment_count: int  # 0 unless the collar awaited a fragment.
     condition: Condition | None
     position_at: float | None = None  # The time of the uplink that reported `position`.
@@ -232,3 +230,4 @@ class Contact(Struct, frozen=True, gc=False):
     position_sent_at: float | None = None  # This precedes `position_at` if that webhook was delayed.
     report_number: int | None = None  # That of the collar's latest authentic report, even before a rollback
     details: CollarDetails | None = None  # Present exactly if the collar runs protocol 3
+    status: bytes = b""  # Set by storage, which recognizes an unchanged status by it

@@ -14,6 +14,12 @@ from cuesta.protocol.records import CollarDetails, Contact, ContainmentReport, R
 from cuesta.protocol.report import Containment, HandoverState
 from cuesta.storage.collars.animals import AWAITS_UNFENCED_CHECK, find_unfenced_events
 from cuesta.storage.connection.database import Connection, Database
+from cuesta.storage.contacts.routine_contacts import (
+    IS_DOWNGRADE,
+    IS_NEWER,
+    encode_status,
+    write_routine_contacts,
+)
 from cuesta.storage.escapes.escapes import record_escapes
 from cuesta.storage.escapes.incidents import (
     HAS_UNFENCED_CHANGE,
@@ -25,8 +31,8 @@ from cuesta.storage.ranches.event_log import NewEvent, append_events
 
 _COPIED_COLUMNS = """
     dev_eui, seen_at, reported_at, position_at, battery_percent, reported_version, reported_stored_version,
-    gateway_id, rssi_dbm, received_fragment_count, fragment_count, condition, has_valid_time, handover,
-    late_activation_s, stored_reported_at, report_number
+    gateway_id, fragment_count, condition, has_valid_time, handover, late_activation_s, stored_reported_at,
+    report_number
 """
 _DETAIL_TYPES = dict(
     zip(CollarDetails.__struct_fields__, ("int4", "int4", "int4", "bool", "bool", "int4"), strict=True)
@@ -38,8 +44,6 @@ _DETAIL_UPDATES = ", ".join(
     f"{name} = CASE WHEN excluded.is_authenticated THEN coalesce(excluded.{name}, stored.{name}) END"
     for name in _DETAIL_TYPES
 )
-# A node that has not learned of an upgrade to protocol 3 still accepts reports without a tag.
-_IS_DOWNGRADE = "(stored.is_authenticated AND {}.report_number IS NULL)".format
 # A contact has capabilities of 0 if a report has shown protocol 1, and none if its node does not know them.
 _IS_PROTOCOL_1 = "stored.dev_eui IN (SELECT dev_eui FROM batch WHERE capabilities = 0)"
 # A delayed webhook has the `position_at` of its arrival, and must not bring back an erased position.
@@ -60,7 +64,7 @@ _UPSERT_CONTACTS = f"""
         SELECT * FROM json_to_recordset($1) AS batch (
             dev_eui text, ranch_id text, seen_at float8, containment int2, position int4[],
             battery_percent int2, reported_version int4, reported_stored_version int4, gateway_id text,
-            rssi_dbm float8, received_fragment_count int2, fragment_count int2, condition text,
+            fragment_count int2, condition text, status text,
             uplink_order text, capabilities int4, has_valid_time bool, handover int2, position_at float8,
             late_activation_s int4, reported_at float8, stored_reported_at float8, uplink_fingerprint text,
             position_sent_at float8, report_number int8, details text[]
@@ -69,14 +73,15 @@ _UPSERT_CONTACTS = f"""
         INSERT INTO contacts AS stored (
             {_COPIED_COLUMNS}, longitude, latitude, uplink_order, containment, straggling_at, settled_version,
             reported_containment, uplink_fingerprint, capabilities, unknown_until, is_authenticated,
-            {", ".join(_DETAIL_TYPES)}
+            status, {", ".join(_DETAIL_TYPES)}
         )
         SELECT {_COPIED_COLUMNS}, position[1], position[2], decode(uplink_order, 'base64'),
             nullif(containment, {Containment.ESCAPED}),
             CASE WHEN handover = {HandoverState.STRAGGLING} THEN seen_at END,
             CASE WHEN handover = {HandoverState.NONE} THEN reported_version END,
             containment, decode(uplink_fingerprint, 'base64'), nullif(capabilities, 0),
-            CASE WHEN containment IS NULL THEN seen_at END, details NOTNULL, {_DETAIL_VALUES}
+            CASE WHEN containment IS NULL THEN seen_at END, details NOTNULL, decode(status, 'base64'),
+            {_DETAIL_VALUES}
         FROM batch WHERE NOT {_HAS_LEFT_RANCH}
         ON CONFLICT (dev_eui) DO UPDATE SET
             seen_at = greatest(excluded.seen_at, stored.seen_at),
@@ -120,8 +125,7 @@ _UPSERT_CONTACTS = f"""
             ),
             stored_reported_at = greatest(excluded.stored_reported_at, stored.stored_reported_at),
             gateway_id = excluded.gateway_id,
-            rssi_dbm = excluded.rssi_dbm,
-            received_fragment_count = excluded.received_fragment_count,
+            status = excluded.status,
             fragment_count = excluded.fragment_count,
             condition = excluded.condition,
             late_activation_s = excluded.late_activation_s,
@@ -145,13 +149,7 @@ _UPSERT_CONTACTS = f"""
                 WHEN stored.handover = {HandoverState.STRAGGLING} THEN stored.straggling_at
                 ELSE excluded.straggling_at
             END
-        -- A new owner can have loaded the ranch before the former one's last batch, and then takes a
-        -- duplicate of one of that batch's uplinks for a new uplink.
-        WHERE CASE
-            WHEN excluded.is_authenticated THEN excluded.report_number > coalesce(stored.report_number, -1)
-            ELSE excluded.seen_at > stored.seen_at AND NOT {_IS_DOWNGRADE("excluded")}
-                AND (position(excluded.uplink_fingerprint IN stored.uplink_order) > 0) IS NOT TRUE
-        END
+        WHERE {IS_NEWER(is_authenticated="excluded.is_authenticated")}
         RETURNING dev_eui, seen_at, previous_seen_at, unknown_until, longitude, latitude,
             nullif(settled_version, previous_settled_version) AS new_settled_version,
             straggling_at = seen_at AS is_new_straggler, containment = {Containment.ESCAPED} AS is_escaped,
@@ -163,7 +161,7 @@ _UPSERT_CONTACTS = f"""
         FROM batch WHERE stored.dev_eui = batch.dev_eui
             AND stored.dev_eui = ANY (ARRAY(SELECT dev_eui FROM batch EXCEPT SELECT dev_eui FROM written))
             AND batch.seen_at < stored.seen_at AND position NOTNULL AND NOT {_HAS_LEFT_RANCH}
-            AND NOT {_IS_DOWNGRADE("batch")} AND (batch.report_number <= stored.report_number) IS NOT FALSE
+            AND NOT {IS_DOWNGRADE("batch")} AND (batch.report_number <= stored.report_number) IS NOT FALSE
             AND least(batch.position_at, position_sent_at) > coalesce(stored.position_at, 0)
     ), settled AS (
         INSERT INTO settled_versions SELECT dev_eui, new_settled_version, seen_at FROM written
@@ -189,7 +187,7 @@ _UPSERT_CONTACTS = f"""
             SELECT dev_eui FROM json_each_text($2) AS batch (dev_eui, ranch_id) WHERE NOT {_HAS_LEFT_RANCH}
                 AND NOT EXISTS (
                     SELECT FROM batch latest WHERE latest.dev_eui = batch.dev_eui AND (
-                        SELECT {_IS_DOWNGRADE("latest")} FROM contacts stored WHERE dev_eui = latest.dev_eui
+                        SELECT {IS_DOWNGRADE("latest")} FROM contacts stored WHERE dev_eui = latest.dev_eui
                     )
                 )
         ) AS escaping USING (dev_eui)
@@ -214,18 +212,27 @@ async def write_contacts(
     A contact is discarded if its collar has been transferred out of `contact.ranch_id`. Return the DevEUIs
     whose containment reports leave an escape in progress.
     """
+    ordered = sorted(contacts, key=attrgetter("dev_eui", "seen_at"))
+    if len({contact.dev_eui for contact in ordered}) == len(ordered):
+        ordered = await write_routine_contacts(database, ordered, lock_timeout_s)
+    return await upsert_contacts(database, ordered, lock_timeout_s) if ordered else set()
+
+
+async def upsert_contacts(
+    database: Database, contacts: Sequence[Contact], lock_timeout_s: float | None
+) -> set[str]:
+    """Act like `write_contacts`, on `contacts` that are sorted by DevEUI and time."""
     latest: dict[str, Contact] = {}
     reports: defaultdict[str, list[ContainmentReport]] = defaultdict(list)
     reporting_ranch_ids = {}
-    for contact in sorted(contacts, key=attrgetter("dev_eui", "seen_at")):
+    for contact in contacts:
         latest[contact.dev_eui] = contact
         reports[contact.dev_eui] += contact.inside_reports + contact.containment_reports
         if contact.containment_reports:
             reporting_ranch_ids[contact.dev_eui] = contact.ranch_id
-    if not latest:
-        return set()
     batch = [
-        structs.replace(contact, containment_reports=(), inside_reports=()) for contact in latest.values()
+        structs.replace(contact, containment_reports=(), inside_reports=(), status=encode_status(contact))
+        for contact in latest.values()
     ]
     async with database.write(reuses_plans=True, lock_timeout_s=lock_timeout_s) as connection:
         # This is a separate statement, so that the snapshot of the upsert includes a transfer that held the
