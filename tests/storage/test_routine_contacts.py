@@ -8,6 +8,7 @@ from msgspec import structs
 from cuesta.domain.status import SILENCE_S
 from cuesta.protocol.records import CollarDetails, Condition
 from cuesta.protocol.report import Containment, HandoverState
+from cuesta.storage.collars.collar_states import fetch_collar
 from cuesta.storage.contacts import contacts as contact_storage
 from cuesta.storage.contacts.contacts import (
     erase_position,
@@ -131,7 +132,7 @@ async def test_a_former_ranch_cannot_repeat_the_status_of_a_transferred_collar(r
     async def report(ranch_id, seen_at):
         fields = values | {"position": (seen_at % 99, 1), "position_at": seen_at, "containment_reports": ()}
         await write_contacts(ranch.database, [build_contact(ROUTINE, seen_at, ranch_id=ranch_id, **fields)])
-        return (await ranch.get_collar(ROUTINE)).last_seen_at.timestamp()
+        return (await ranch.read(fetch_collar, ROUTINE)).seen_at
 
     await RanchDriver(ranch.database, "south").create(bulls=["F" * 16])
     async with ranch.database.write() as connection:

@@ -36,6 +36,12 @@ def write_point(writer: BitWriter, point: Point) -> None:
     writer.write(point[1] + MAX_LATITUDE, _LATITUDE_BITS)
 
 
+def encode_point(point: Point) -> bytes:
+    """Return the bits of `write_point`, padded to whole bytes."""
+    field = point[0] + HALF_TURN << _LATITUDE_BITS | point[1] + MAX_LATITUDE
+    return (field << -(_LONGITUDE_BITS + _LATITUDE_BITS) % 8).to_bytes(7)
+
+
 def read_point(reader: BitReader) -> Point:
     longitude = reader.read(_LONGITUDE_BITS) - HALF_TURN
     latitude = reader.read(_LATITUDE_BITS) - MAX_LATITUDE

@@ -13,7 +13,7 @@ from msgspec import Struct, structs
 
 from cuesta.delivery_states import WaitingReason
 from cuesta.domain.collar_keys import Keyring
-from cuesta.domain.timestamps import convert_timestamp
+from cuesta.domain.timestamps import MAX_WEBHOOK_LATENCY_S, convert_timestamp
 from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, FailureKind, NetworkEvent, Reception, Uplink
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.records import (
@@ -35,7 +35,7 @@ from cuesta.reconciler.collars.challenges import (
 )
 from cuesta.reconciler.collars.commands import choose_command_payload, record_command
 from cuesta.reconciler.collars.state import CollarState, merge_receptions
-from cuesta.reconciler.collars.unsaved_contacts import UnsavedContacts
+from cuesta.reconciler.collars.unsaved_contacts import MAX_ROUTINE_INTERVAL_S, UnsavedContacts
 from cuesta.reconciler.collars.unverified_versions import UnverifiedVersions
 from cuesta.reconciler.downlinks.group_frames import GroupFrames
 from cuesta.reconciler.downlinks.machine import UNWRITTEN_STATES, DownlinkState
@@ -315,7 +315,10 @@ class RanchReconciler:
         )
 
     def _handle_uplink(self, collar: CollarState, uplink: Uplink, now: float) -> Commands | None:
-        collar.plan_time = max(collar.plan_time, now)
+        if now > collar.plan_time:
+            collar.plan_time = now
+        if collar.settled_record is collar.record and self._handle_routine_uplink(collar, uplink, now):
+            return None
         reading = read_uplink(collar, uplink, now)
         report, received_at = reading.report, convert_timestamp(uplink.received_at, now)
         claims = collar.list_claims(uplink, report, received_at) if report else []
@@ -342,8 +345,51 @@ class RanchReconciler:
         elif report and (digest := collar.tracker.unchecked_return) is not None:
             possible_return = uplink.dev_eui, digest
         if claims or storage_loss or contact or possible_return or rejection or collar.key_change:
+            collar.settled_record = None
             return Commands(claims, storage_loss, contact, possible_return, collar.key_change, rejection)
+        if reading.novelty is not Novelty.COPY:
+            collar.settled_record = collar.record if collar.is_settled(reading) else None
         return None
+
+    def _handle_routine_uplink(self, collar: CollarState, uplink: Uplink, now: float) -> bool:
+        """Handle a prompt report that repeats the status, or return False and change nothing.
+
+        The result must equal that of the full path, which tests/reconciler/test_routine_uplinks.py compares.
+        """
+        previous_seen_at, timestamp = collar.last_seen_at, uplink.received_at
+        if not (
+            -MAX_WEBHOOK_LATENCY_S <= now - timestamp <= MAX_WEBHOOK_LATENCY_S
+            and now < previous_seen_at + MAX_ROUTINE_INTERVAL_S
+            and (frame_gap := collar.tracker.accept_routine_uplink(collar, uplink, now))
+        ):
+            return False
+        previous_timestamp, previous_receptions = collar.uplink_timestamp, collar.receptions
+        record, received_at = collar.record, timestamp if timestamp < now else now
+        collar.contact_at = collar.last_seen_at
+        collar.apply_frame(uplink, received_at)
+        self._record_frame(collar, uplink, frame_gap, previous_timestamp)
+        if record.assignments:
+            collar.measure_late_activation(record.confirmed_version, received_at)
+        has_plan = record.assignments or uplink.dev_eui in self._dispatcher.backlog.by_collar
+        if has_plan or collar.is_protocol_3 or collar.capabilities.groups:
+            self._answer_report(collar, uplink, now, previous_timestamp, previous_receptions)
+        if has_plan:
+            self._add_contact(collar, previous_seen_at)
+        else:
+            self.contacts.add_routine_contact(collar)
+        self._record_answer(collar, uplink, frame_gap, previous_seen_at)
+        return True
+
+    def _record_frame(
+        self, collar: CollarState, uplink: Uplink, frame_gap: int, previous_timestamp: float
+    ) -> None:
+        self._dispatcher.record_uplink(collar, uplink, frame_gap, uplink.received_at - previous_timestamp)
+        self.link_survey.record_uplink(collar, frame_gap)
+        self._uplink_log.record_uplink(collar)
+
+    def _add_contact(self, collar: CollarState, previous_contact_at: float) -> None:
+        delivery = self._dispatcher.backlog.by_collar.get(collar.record.dev_eui)
+        self.contacts.add_contact(collar, delivery.condition if delivery else None, previous_contact_at)
 
     def _record_answer(
         self, collar: CollarState, uplink: Uplink, frame_gap: int, previous_seen_at: float
@@ -371,9 +417,7 @@ class RanchReconciler:
             reading.novelty is Novelty.LATEST,
         )
         collar.apply_uplink(uplink, reading, convert_timestamp(uplink.received_at, now))
-        self._dispatcher.record_uplink(collar, uplink, frame_gap, uplink.received_at - previous_timestamp)
-        self.link_survey.record_uplink(collar, frame_gap)
-        self._uplink_log.record_uplink(collar)
+        self._record_frame(collar, uplink, frame_gap, previous_timestamp)
         if report and is_contact:
             self.unverified_versions.record_report(collar, report)
             collar.tracker.observe_report(collar, uplink, reading, now)  # The position decides on a handover.
@@ -383,8 +427,7 @@ class RanchReconciler:
         elif uplink.port == REPORT_PORT and not report:
             self._offer_command(collar, uplink, now, may_skip_delivery=True)
         if is_contact:
-            delivery = self._dispatcher.backlog.by_collar.get(uplink.dev_eui)
-            self.contacts.add_contact(collar, delivery.condition if delivery else None, previous_contact_at)
+            self._add_contact(collar, previous_contact_at)
         self._record_answer(collar, uplink, frame_gap, previous_seen_at)
 
     def _offer_command(

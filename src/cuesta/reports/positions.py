@@ -19,6 +19,17 @@ def resolve_position(collar: ObservedCollar, report: Report) -> Point | None:
     return add_points(fence.rings[0][0], telemetry.offset) if fence and fence.rings else None
 
 
+def find_routine_position(
+    collar: ObservedCollar, position: Point | None, offset: Point | None
+) -> Point | None:
+    """Return the position of a report with the confirmed version, if it is near the previous one."""
+    if offset and (fence := collar.record.confirmed_fence) and fence.rings:
+        position = add_points(fence.rings[0][0], offset)
+    previous = collar.observation.position
+    is_near = position and previous and math.dist(position, previous) < _MAX_FIX_DISTANCE
+    return position if position and is_near and math.hypot(*position) >= _NULL_FIX_RADIUS else None
+
+
 def is_plausible_fix(collar: ObservedCollar, position: Point, active: ActiveSection | None) -> bool:
     """Return whether `position` is near the previous one or near one of the collar's fences.
 

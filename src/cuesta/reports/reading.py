@@ -61,6 +61,11 @@ def list_receipts(
     return receipts
 
 
+def is_repeated(receipt: Receipt, earlier: Receipt) -> bool:
+    """Return whether a short report repeats the version of an earlier receipt, whose tag still counts."""
+    return not receipt.tag and receipt.version == earlier.version
+
+
 def build_claims(
     uplink: Uplink, receipts: Iterable[tuple[ReceiptKind, Receipt]], received_at: float, **flags: bool
 ) -> list[ReceiptClaim]:

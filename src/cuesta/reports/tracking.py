@@ -11,9 +11,11 @@ from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.fence import Fence
 from cuesta.protocol.fragment import Transfer
 from cuesta.protocol.records import CollarRecord, ContainmentReport, KeyChange
-from cuesta.protocol.report import ActiveSection, Receipt, Report
+from cuesta.protocol.report import ActiveSection, Receipt, Report, StatusSection
 from cuesta.protocol.v3.report import GroupProgress, Protocol3Report
 from cuesta.reports.observations import Observation
+
+_MIN_CONTACT_INTERVAL_S = 1e-6  # The database keeps the contact with the highest time.
 
 
 class Novelty(Enum):
@@ -68,6 +70,16 @@ class ReportTracker(Protocol):
     def observe_report(self, collar: "ObservedCollar", uplink: Uplink, reading: Reading, now: float) -> None:
         """Apply the latest report to `collar.observation`, after the rest of `collar` reflects it."""
 
+    def is_settled(self, collar: "ObservedCollar") -> bool:
+        """Return whether the next report, if it repeats the status of the latest one, can be routine."""
+
+    def accept_routine_uplink(self, collar: "ObservedCollar", uplink: Uplink, now: float) -> int:
+        """Apply the next report of a settled collar if only its position and its battery level are new.
+
+        Return its frame gap, which is positive. The result is that of `read_uplink` and `observe_report`.
+        For any other uplink, return 0 and change nothing.
+        """
+
     def needs_return_challenge(self, collar: "ObservedCollar") -> bool:
         """Return whether only a challenge can prove that the latest report ends the escape in progress."""
 
@@ -91,12 +103,19 @@ class ObservedCollar(Struct, gc=False):
     upgrade_tracker: ReportTracker | None = None
     key_change: KeyChange | None = None  # `record` has this new key, but the database may not.
     announced_capabilities: Capabilities | None = None
+    status: StatusSection | None = None  # None unless the collar has reported in protocol 2.
     stored: Receipt | None = None
     group_progress: GroupProgress | None = None
     uplink_timestamp: float = 0.0  # The time of the latest accepted uplink on the network server's clock
     active: ActiveSection | None = None
     reported_transfer: Transfer | None = None  # From the latest report that had a progress section
     observation: Observation = field(default_factory=Observation)
+
+    def advance_time(self, received_at: float) -> float:
+        """Return `last_seen_at` after a new uplink."""
+        min_seen_at = self.last_seen_at + _MIN_CONTACT_INTERVAL_S
+        self.last_seen_at = received_at if received_at > min_seen_at else min_seen_at
+        return self.last_seen_at
 
     def find_fence(self, version: int) -> Fence | None:
         if version == self.record.confirmed_version:

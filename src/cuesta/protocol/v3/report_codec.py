@@ -8,7 +8,7 @@ from msgspec import structs
 
 from cuesta.protocol.bits import LONG_VERSION_BITS, BitReader, BitWriter, DecodeError
 from cuesta.protocol.capabilities import CAPABILITY_BITS, PROTOCOL_3_BIT, Capabilities
-from cuesta.protocol.encoding import write_point
+from cuesta.protocol.encoding import encode_point
 from cuesta.protocol.fence import HALF_TURN, MAX_LATITUDE, Point
 from cuesta.protocol.report import (
     BATTERY_BITS,
@@ -108,10 +108,11 @@ def authenticate_report(
     if report.counter is None:
         return _apply_receipt_masks(report, key, dev_eui)
     if report.battery_percent is None:
-        report = structs.replace(report, counter=_complete_value(report.counter, known_counter, 1 << 32))
+        report = structs.replace(report, counter=complete_counter(report.counter, known_counter))
     candidates = [report]
     if report.format in PARTIAL_POSITION_FORMATS and (position := report.position):
-        positions = dict.fromkeys(_complete_position(position, point) for point in nearby_points)
+        low_bits = position[0] + HALF_TURN, position[1] + MAX_LATITUDE
+        positions = dict.fromkeys(complete_position(*low_bits, point) for point in nearby_points)
         candidates = [structs.replace(report, position=position) for position in positions]
     for candidate in candidates:
         expected_tag = _compute_tag(candidate, payload[:-TAG_BYTES], key, dev_eui)
@@ -135,20 +136,21 @@ def _complete_value(value: int, reference: int, limit: int) -> int:
     return nearest + _LOW_MODULUS * ((nearest < 0) - (nearest >= limit))
 
 
-def _complete_position(position: Point, nearby_point: Point) -> Point:
-    longitude, latitude = (
-        _complete_value(value + bias, reference + bias, 2 * bias + 1) - bias
-        for value, reference, bias in zip(position, nearby_point, _POINT_BIASES, strict=True)
+def complete_counter(low_bits: int, known_counter: int) -> int:
+    return _complete_value(low_bits, known_counter, 1 << 32)
+
+
+def complete_position(longitude_bits: int, latitude_bits: int, nearby_point: Point) -> Point:
+    return (
+        _complete_value(longitude_bits, nearby_point[0] + HALF_TURN, 2 * HALF_TURN + 1) - HALF_TURN,
+        _complete_value(latitude_bits, nearby_point[1] + MAX_LATITUDE, 2 * MAX_LATITUDE + 1) - MAX_LATITUDE,
     )
-    return longitude, latitude
 
 
 def _compute_tag(report: Protocol3Report, content: bytes, key: bytes, dev_eui: str) -> bytes:
     assert report.counter is not None
     if report.format in PARTIAL_POSITION_FORMATS and report.position:
-        writer = BitWriter()
-        write_point(writer, report.position)
-        content += writer.to_bytes()
+        content += encode_point(report.position)
     return compute_report_tag(key, dev_eui, report.counter, content)
 
 

@@ -17,7 +17,6 @@ from cuesta.protocol.report import (
     Containment,
     Receipt,
     Report,
-    StatusSection,
     TransferSection,
     TransferState,
 )
@@ -27,11 +26,10 @@ from cuesta.protocol.v3.commands import MAX_COMMAND_COUNTER
 from cuesta.protocol.v3.report import REPORT_PORT
 from cuesta.reports.authenticated.tracker import is_overdue
 from cuesta.reports.observations import Observation
-from cuesta.reports.reading import build_claims, list_receipts
+from cuesta.reports.reading import build_claims, is_repeated, list_receipts
 from cuesta.reports.trackers import encode_order, get_authenticated_tracker, get_counter_order, load_tracker
 from cuesta.reports.tracking import Novelty, ObservedCollar, Reading
 
-_MIN_CONTACT_INTERVAL_S = 1e-6  # The database keeps the contact with the highest time.
 _NO_COUNTERS = range(0)
 # A protocol 2 collar announces its capabilities three times in this duration of idle reports.
 _ROLLBACK_DURATION_S = 3 * FULL_REPORT_INTERVAL_S
@@ -62,7 +60,6 @@ class CollarState(ObservedCollar, gc=False):
     # This counts the consecutive latest reports that lack the active section.
     reports_without_active: int = 0
     progress: TransferSection = NO_TRANSFER
-    status: StatusSection | None = None  # None unless the collar has reported in protocol 2.
     is_status_outdated: bool = False  # A small report has shown another active version since `status`.
     is_protocol_3: bool = False  # False while a collar of protocol 3 seems to be rolled back
     is_protocol_1: bool = False  # A report has shown this. Without one, the capabilities may only be unknown.
@@ -82,6 +79,7 @@ class CollarState(ObservedCollar, gc=False):
     saved_rejection: Condition | None = None  # The database has this since the latest contact.
     command_due_at: float = 0.0
     command_pause_s: float = 0.0
+    settled_record: CollarRecord | None = None  # While this is `record`, the next report can be routine.
 
     @property
     def public_key_id(self) -> int | None:
@@ -154,7 +152,7 @@ class CollarState(ObservedCollar, gc=False):
                 confirmed_at=known.confirmed_at,
                 confirmed_fence=known.confirmed_fence,
             )
-        self.record = record
+        self.record, self.settled_record = record, None
         self.plan_time = max(self.plan_time, record.plan_time)
         is_newer = record.last_seen_at > self.contact_at
         if is_newer:
@@ -194,14 +192,20 @@ class CollarState(ObservedCollar, gc=False):
             self.stored = self.reported_transfer = None  # Sequences of frame counters have no order.
         if not is_contact and self.contact_at == self.last_seen_at and self.receptions:
             self.contact_reception = self.receptions[0]
-        min_seen_at = self.last_seen_at + _MIN_CONTACT_INTERVAL_S
-        self.last_seen_at = received_at if received_at > min_seen_at else min_seen_at
+        self.advance_time(received_at)
         if is_contact:
             self.contact_at, self.saved_rejection = self.last_seen_at, None
             self.is_malformed = report is None and uplink.port == PORT
-        self.frame_counter = uplink.frame_counter
         if not ((report and report.status) or self.progress.bitmap):
             self.duration_without_status_s += min(received_at - self.uplink_at, _MAX_REPORT_INTERVAL_S)
+        self.apply_frame(uplink, received_at)
+        if report is not None:
+            self._apply_report(report)
+            if report.active and self.record.assignments:
+                self.measure_late_activation(report.active.receipt.version, received_at)
+
+    def apply_frame(self, uplink: Uplink, received_at: float) -> None:
+        self.frame_counter = uplink.frame_counter
         self.uplink_at = received_at
         self.uplink_timestamp = uplink.received_at
         self.receptions = _sort_receptions(self._normalize_receptions(uplink))
@@ -209,12 +213,26 @@ class CollarState(ObservedCollar, gc=False):
         self.spreading_factor = uplink.spreading_factor
         self.bandwidth_hz = uplink.bandwidth_hz
         self.payload_bytes = len(uplink.payload)
-        if report is not None:
-            self._apply_report(report)
-            if report.active and self.record.assignments:
-                self._measure_late_activation(report.active.receipt.version, received_at)
 
-    def _measure_late_activation(self, active_version: int, received_at: float) -> None:
+    def is_settled(self, reading: Reading) -> bool:
+        """Return whether `reading` is the latest, and has a whole status that needs no commit."""
+        record, observation, report = self.record, self.observation, reading.report
+        if reading.novelty is not Novelty.LATEST or reading.credible_report is not report:
+            return False
+        return bool(
+            report
+            and report.status
+            and report.stored
+            and report.active
+            and report.active.receipt.version == record.confirmed_version == observation.version
+            and observation.containment in (Containment.CONTAINED, Containment.NO_FENCE)
+            and self.newest_version <= max(record.confirmed_version, record.stored_version)
+            and self.progress is NO_TRANSFER
+            and not (record.is_escaped or record.order_lost_at or observation.fault_score)
+            and self.tracker.is_settled(self)
+        )
+
+    def measure_late_activation(self, active_version: int, received_at: float) -> None:
         move = self.record.assignments[0]
         self.late_activation_s = 0
         if move.activate_at and move.activate_at <= received_at and active_version < move.version:
@@ -256,7 +274,7 @@ class CollarState(ObservedCollar, gc=False):
             self.is_protocol_known = True
         elif report.active and report.active.receipt.version != self.active_version:
             self.is_status_outdated = True
-        if report.active and not (self.active and _is_repeated(report.active.receipt, self.active.receipt)):
+        if report.active and not (self.active and is_repeated(report.active.receipt, self.active.receipt)):
             self.active = report.active
         elif report.active and self.active and report.active.containment is not self.active.containment:
             self.active = ActiveSection(self.active.receipt, report.active.containment)
@@ -264,7 +282,7 @@ class CollarState(ObservedCollar, gc=False):
         self.reports_without_active = 0 if report.active else self.reports_without_active + 1
         if report.progress:
             self.reported_transfer = report.progress.transfer
-        if report.stored and not (self.stored and _is_repeated(report.stored, self.stored)):
+        if report.stored and not (self.stored and is_repeated(report.stored, self.stored)):
             self.stored = report.stored
 
     def _shows_protocol_1(self, report: Report) -> bool:
@@ -414,8 +432,3 @@ def _sort_receptions(receptions: Iterable[Reception]) -> tuple[Reception, ...]:
     for reception in sorted(receptions, key=_get_preference, reverse=True):
         best.setdefault(reception.gateway_id, reception)
     return tuple(best.values())
-
-
-def _is_repeated(receipt: Receipt, earlier: Receipt) -> bool:
-    """Return whether a short report repeats the version of an earlier receipt, whose tag still counts."""
-    return not receipt.tag and receipt.version == earlier.version

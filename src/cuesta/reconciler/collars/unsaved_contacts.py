@@ -8,6 +8,8 @@ from cuesta.protocol.records import Condition
 from cuesta.protocol.report import Containment
 from cuesta.reconciler.collars.state import CollarState
 
+MAX_ROUTINE_INTERVAL_S = SILENCE_S / 2
+
 
 class UnsavedContacts:
     """A contact is urgent if it changes the status of its collar or its animal. The others are routine."""
@@ -50,12 +52,16 @@ class UnsavedContacts:
         status_hash = hash(status)
         # Whether an animal outside its new fence counts as unfenced depends on the times of its fixes.
         may_be_unfenced = observation.containment is Containment.NOT_ENTERED
-        ends_silence = collar.contact_at > previous_seen_at + SILENCE_S / 2
+        ends_silence = collar.contact_at > previous_seen_at + MAX_ROUTINE_INTERVAL_S
         if status_hash != collar.status_hash or may_be_unfenced or ends_silence:
             collar.status_hash = status_hash
             self.add_urgent_contact(collar)
-        elif collar.record.dev_eui not in self._urgent:
-            self._routine[collar.record.dev_eui] = collar
+        else:
+            self.add_routine_contact(collar)
+
+    def add_routine_contact(self, collar: CollarState) -> None:
+        if (dev_eui := collar.record.dev_eui) not in self._urgent:
+            self._routine[dev_eui] = collar
 
     def add_urgent_contact(self, collar: CollarState) -> None:
         self._routine.pop(collar.record.dev_eui, None)

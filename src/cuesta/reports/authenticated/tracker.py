@@ -14,6 +14,7 @@ from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.records import MAX_FRAME_GAP, Condition, KeyChange
 from cuesta.protocol.report import Report
+from cuesta.protocol.v3.brief_reports import authenticate_brief_report
 from cuesta.protocol.v3.report import DETAILS, REPORT_PORT, Format, Protocol3Report, Status
 from cuesta.protocol.v3.report_codec import decode_report
 from cuesta.reports.authenticated.authentication import compute_key_id, find_key
@@ -27,7 +28,7 @@ from cuesta.reports.authenticated.enforcement import (
 from cuesta.reports.authenticated.order import COUNTER_MODULUS, CounterOrder
 from cuesta.reports.authenticated.sections import convert_report
 from cuesta.reports.liveness import may_precede_restore
-from cuesta.reports.positions import is_plausible_fix, resolve_position
+from cuesta.reports.positions import find_routine_position, is_plausible_fix, resolve_position
 from cuesta.reports.reading import compute_fingerprint, read_report
 from cuesta.reports.tracking import Novelty, ObservedCollar, Reading
 
@@ -114,6 +115,42 @@ class AuthenticatedTracker(Struct, gc=False):
             self._apply_fields(collar, source)
         collar.group_progress = source.group_progress
         self._check_completeness(collar, source)
+
+    def is_settled(self, collar: ObservedCollar) -> bool:
+        order = self.order
+        return (
+            not (self.needs_whole_state or self._incomplete_count or collar.group_progress)
+            and collar.record.key == self._known_key
+            and order.enforcement_number == order.report_number
+            and (order.escape_count or 0) % 2 == 0
+        )
+
+    def accept_routine_uplink(self, collar: ObservedCollar, uplink: Uplink, now: float) -> int:
+        order, record, timestamp = self.order, collar.record, uplink.received_at
+        counter = order.enforcement_number % COUNTER_MODULUS
+        if not (
+            uplink.port == REPORT_PORT
+            and uplink.frame_counter > order.frame_counter
+            and crc32(uplink.session_id.encode()) == order.session
+            and (
+                report := authenticate_brief_report(
+                    uplink.payload, record.key, record.dev_eui, counter, order.nearby_point
+                )
+            )
+            and report.counter > counter
+            and report.status_digest == self._digest
+            and report.containment == order.containment
+            and (position := find_routine_position(collar, report.position, report.offset))
+        ):
+            return 0
+        assert collar.active and order.escape_count is not None
+        order.report_number = number = order.enforcement_number + report.counter - counter
+        advance_enforcement(order, number, collar.active, order.escape_count, timestamp, now)
+        order.nearby_point = position
+        seen_at = collar.advance_time(timestamp if timestamp < now else now)
+        reported_at = collar.observation.estimate_earliest_time(timestamp, now, not order.active_version)
+        collar.observation.apply_routine_fix(position, seen_at, order.enforced_at, reported_at)
+        return self._record_frame(uplink)
 
     def record_state_request(self) -> None:
         """Small reports need time to answer it."""

@@ -18,13 +18,13 @@ from cuesta.domain.timestamps import (
 from cuesta.lorawan.events import Uplink
 from cuesta.protocol.fence import Point
 from cuesta.protocol.records import MAX_FRAME_GAP, Arrival
-from cuesta.protocol.report import ActiveSection, Containment, Receipt, Report
+from cuesta.protocol.report import NO_TRANSFER, ActiveSection, Containment, Receipt, Report
 from cuesta.reports.legacy.credibility import filter_latest_report, filter_report
 from cuesta.reports.legacy.report_order import MAX_PROVEN_FRAME_GAP
 from cuesta.reports.legacy.uplink_order import UplinkOrder
 from cuesta.reports.liveness import has_proven_liveness, may_precede_restore
-from cuesta.reports.positions import is_plausible_fix, resolve_position
-from cuesta.reports.reading import build_containment_report, read_report
+from cuesta.reports.positions import find_routine_position, is_plausible_fix, resolve_position
+from cuesta.reports.reading import build_containment_report, is_repeated, read_report
 from cuesta.reports.tracking import Novelty, ObservedCollar, Reading
 
 _MAX_POSSIBLE_RETURN_COUNT = 8
@@ -65,6 +65,37 @@ class LegacyTracker(Struct, gc=False):
         is_new_session = order.session != previous_session
         credible_report = filter_latest_report(order, collar.record, uplink, report, is_new_session)
         return Reading(Novelty.LATEST, report, frame_gap, credible_report)
+
+    def is_settled(self, collar: ObservedCollar) -> bool:
+        order = self.order
+        return not (
+            order.may_be_replay or order.malformed_score or order.lost_frame_count or order.slow_clock_s
+        )
+
+    def accept_routine_uplink(self, collar: ObservedCollar, uplink: Uplink, now: float) -> int:
+        order, counter, timestamp = self.order, uplink.frame_counter, uplink.received_at
+        if not (
+            counter == order.frame_counter + 1 == self.consecutive_counters.stop
+            and (now < order.next_return_at or not collar.record.confirmed_version)
+            and crc32(uplink.session_id.encode()) == order.session
+            and (report := read_report(uplink))
+            and (telemetry := report.telemetry)
+            and _repeats_status(collar, report)
+            and (position := find_routine_position(collar, telemetry.position, telemetry.offset))
+        ):
+            return 0
+        order.accept_uplink(uplink, now)
+        order.reported_at = reported_at = order.choose_next_time(timestamp, now)
+        order.clock_offset_s = reported_at - timestamp
+        self.consecutive_counters = range(self.consecutive_counters.start, counter + 1)
+        collar.status, observation = report.status, collar.observation
+        if telemetry.battery_percent is not None:
+            observation.battery_percent = telemetry.battery_percent
+        seen_at = collar.advance_time(timestamp if timestamp < now else now)
+        observation.apply_routine_fix(
+            position, seen_at, reported_at, observation.estimate_earliest_time(timestamp, now)
+        )
+        return 1
 
     def needs_return_challenge(self, collar: ObservedCollar) -> bool:
         order, active = self.order, collar.active
@@ -291,3 +322,26 @@ class LegacyTracker(Struct, gc=False):
         if record.is_escaped and not (active and active.containment is Containment.ESCAPED):
             return False
         return now >= order.provisional_until
+
+
+def _repeats_status(collar: ObservedCollar, report: Report) -> bool:
+    """A short report lacks the tags and the capabilities."""
+    active, stored, status = report.active, report.stored, report.status
+    known_active, known_stored, known_status = collar.active, collar.stored, collar.status
+    return bool(
+        active
+        and known_active
+        and active.containment is known_active.containment
+        and (active.receipt == known_active.receipt or is_repeated(active.receipt, known_active.receipt))
+        and stored
+        and known_stored
+        and (stored == known_stored or is_repeated(stored, known_stored))
+        and report.progress is NO_TRANSFER
+        and not report.earlier_stored
+        and status
+        and known_status
+        and status.has_valid_time is known_status.has_valid_time
+        and status.handover is known_status.handover
+        and not status.group_label
+        and (status.capabilities is None or status.capabilities == collar.announced_capabilities)
+    )
