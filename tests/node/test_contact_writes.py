@@ -29,7 +29,7 @@ class Node:
 
     def __init__(self, monkeypatch):
         self.ranch = Ranch()
-        self.is_overloaded = False
+        self.is_overloaded = self.is_throttled = False
         self.is_store_available = True
         self._time = 0.0
         self._written = []
@@ -41,7 +41,7 @@ class Node:
             Mock(delivery=DeliverySettings()), Mock(), Ownership("node:1"), Mock(), Mock(), Mock()
         )
         ranches.activate("north").reconciler = self.ranch.reconciler
-        self._writes = contact_writes.ContactWrites(Mock(), ranches, Mock(FirstContacts), self)
+        self._writes = contact_writes.ContactWrites(Mock(background=self), ranches, Mock(FirstContacts), self)
 
     def send_reports(self, collars, after_s=1):
         for collar in collars:
@@ -107,12 +107,12 @@ async def test_overload_defers_no_change_of_status(node, idle_collars):
     assert await write_status() == (1, Containment.CONTAINED)
 
 
-@pytest.mark.parametrize("cause", ["overload", "outage"])
+@pytest.mark.parametrize("cause", ["overload", "slow store", "outage"])
 async def test_backlog_is_written_one_batch_at_a_time(node, idle_collars, cause):
     node.send_reports(idle_collars)
     written = []
-    if cause == "overload":
-        node.is_overloaded = True
+    if cause != "outage":
+        node.is_overloaded, node.is_throttled = cause == "overload", cause == "slow store"
         written += await node.write_contacts()
     else:
         node.is_store_available = False
@@ -123,7 +123,7 @@ async def test_backlog_is_written_one_batch_at_a_time(node, idle_collars, cause)
             await node.write_contacts()
         node.is_store_available = True
         written += (await node.write_contacts())[len(idle_collars) :]  # The failed batches come first.
-    node.is_overloaded = False
+    node.is_overloaded = node.is_throttled = False
     while contacts := await node.write_contacts():
         assert len(contacts) <= BATCH_SIZE
         written += contacts

@@ -92,6 +92,17 @@ async def test_delivery_resumes_after_timestamps_were_a_year_ahead(collar):
     await collar.confirm_new_edit()
 
 
+async def test_reported_positions_become_the_track(collar):
+    collar.timestamp = time.time() - UPLINK_INTERVAL_S
+    assert await collar.send_uplink() == 204
+
+    async def list_positions():
+        return [item.position for item in (await collar.ranch.get_track(collar.dev_eui)).items]
+
+    await wait_until("the track has a position", list_positions)
+    assert await list_positions() == [(await collar.get_status()).position]
+
+
 async def test_timestamps_in_the_future_do_not_drop_a_kept_move(collar):
     fields = {
         "herd_id": "herd",

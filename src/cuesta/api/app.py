@@ -29,6 +29,7 @@ from cuesta.api import (
     ranches,
     registration,
     strips,
+    tracks,
 )
 from cuesta.api.context import ApiContext
 from cuesta.api.features import create_feature_router
@@ -87,6 +88,7 @@ def create_app(database: Database, settings: NodeSettings, live_view: LiveView, 
         forecast_routes,
         collars,
         delivery_traces,
+        tracks,
         change_feed,
         cooperative,
         dawn,

@@ -42,6 +42,7 @@ from cuesta.schema.ranches import (
     RanchRequest,
 )
 from cuesta.schema.strips import Strip, StripRequest, Strips
+from cuesta.schema.tracks import Track
 
 POLL_INTERVAL_S = 1.0
 
@@ -107,6 +108,10 @@ class RanchClient(PlanOperations):
 
     async def get_delivery_trace(self, dev_eui: str) -> DeliveryTrace:
         return await (self._locate_collar(dev_eui) / "trace").get(DeliveryTrace)
+
+    async def get_track(self, name: str, start: datetime | None = None, end: datetime | None = None) -> Track:
+        times = {"from": start and start.isoformat(), "to": end and end.isoformat()}
+        return await (self._locate_collar(name) / "positions").get(Track, **times)
 
     async def get_collar_changes(self, cursor: str | None = None, limit: int | None = None) -> CollarChanges:
         return await (self._root / "collar-changes").get(CollarChanges, cursor=cursor, limit=limit)

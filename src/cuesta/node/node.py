@@ -14,7 +14,7 @@ from math import inf
 from cuesta.api.load_balancers import STAMP_PROCEDURE, LoadBalancers, Stamp
 from cuesta.domain.clock import Clock
 from cuesta.integrations.dialect import Dialect
-from cuesta.node.commits import contact_writes, periodic_writes
+from cuesta.node.commits import contact_writes, periodic_writes, track_writes
 from cuesta.node.commits.first_contacts import FirstContacts
 from cuesta.node.commits.late_reports import LateReports
 from cuesta.node.commits.receipts import Receipts
@@ -150,6 +150,7 @@ class Node:
         self._contact_writes = contact_writes.ContactWrites(
             database, ranches, first_contacts, self._loop_monitor
         )
+        self._track_writes = track_writes.TrackWrites(database, ranches, self.clock)
         late_reports = LateReports(database.urgent, settings.fleet_key, self.clock, tasks)
         receipts = Receipts(
             database.urgent,
@@ -375,6 +376,8 @@ class Node:
             (self._poll_standbys, STANDBY_POLL_INTERVAL_S),
             (self._contact_writes.write_due_contacts, contact_writes.WRITE_INTERVAL_S),
             (self._contact_writes.retain_contacts, contact_writes.WRITE_INTERVAL_S),
+            (self._track_writes.write_positions, track_writes.WRITE_INTERVAL_S),
+            (self._track_writes.pack_due_ranches, track_writes.PACKING_INTERVAL_S),
             (self._writes.write_rollout_events, periodic_writes.ROLLOUT_INTERVAL_S),
             (self._writes.write_condition_events, periodic_writes.CONDITION_INTERVAL_S),
             (self._health_monitor.check_next_ranch, HEALTH_INTERVAL_S),
@@ -413,6 +416,7 @@ class Node:
                 await self._contact_writes.write_contacts()
                 await self._links.write_contacts(min_interval_s=0.0)
                 await self._leases.release_leases()
+                await self._track_writes.write_positions()
                 if self._is_registered:
                     await remove_node(self.database, self.settings.node_address)
         await self.database.close()

@@ -61,7 +61,7 @@ class ContactWrites:
         """
         routine_count = sum(ranch.reconciler.contacts.routine_count for ranch in self._ranches.list_all())
         fraction = _MIN_ROUTINE_FRACTION
-        if not self._loop_monitor.is_overloaded:
+        if not (self._loop_monitor.is_overloaded or self._database.background.is_throttled):
             fraction = max(fraction, 1 - self._deferred_count / max(routine_count, 1))
         self._deferred_count = routine_count  # This value remains if the write fails.
         started_at = time.monotonic()

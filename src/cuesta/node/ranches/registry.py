@@ -25,6 +25,7 @@ from msgspec import structs
 from cuesta.domain.clock import Clock
 from cuesta.domain.collar_keys import Keyring
 from cuesta.node.commits.contact_backlog import ContactBacklog
+from cuesta.node.commits.position_buffer import PositionBuffer
 from cuesta.node.membership.ownership import Ownership
 from cuesta.node.networks.table import NetworkTable
 from cuesta.node.runtime.ranch_slots import RanchSlots
@@ -44,6 +45,7 @@ from cuesta.storage.connection.database import Database
 from cuesta.storage.delivery.changes import RanchChanges, list_revisions, load_ranch
 from cuesta.storage.errors import NotFoundError, StoreUnavailableError
 from cuesta.storage.escapes.recording_gaps import Watermark
+from cuesta.storage.tracks.blocks import encode_entries
 
 POLL_INTERVAL_S = 1.0
 # A node's failure creates twice as many standby copies as takeovers, and no webhook waits for those.
@@ -143,6 +145,7 @@ class Ranches:
         # This has each collar's oldest contact that was drained from a reconciler, by DevEUI.
         self.unwritten_contacts: dict[str, Contact] = {}
         self.contact_backlog = ContactBacklog()
+        self.unwritten_positions = PositionBuffer()
         self.gateway_table = GatewayTable(settings.delivery, is_shared=True)
         self.gateway_table.get_settings = self.networks.get_gateway_settings
         self.gateways: dict[str, RanchGateways] = defaultdict(lambda: RanchGateways(self.gateway_table))
@@ -375,7 +378,9 @@ class Ranches:
         self.gateways[ranch_id].clear_pending()
 
     def drain_contacts(self, ranch: LoadedRanch, routine_fraction: float = 1.0) -> None:
-        for contact in ranch.reconciler.drain_contacts(routine_fraction):
+        contacts = ranch.reconciler.drain_contacts(routine_fraction)
+        self.unwritten_positions.add_entries(ranch.ranch_id, encode_entries(contacts))
+        for contact in contacts:
             drained = structs.replace(contact, ranch_id=ranch.ranch_id)
             if (unwritten := self.unwritten_contacts.setdefault(contact.dev_eui, drained)) is not drained:
                 self.contact_backlog.add_contact(drained, unwritten)

@@ -65,7 +65,8 @@ _UPDATE_CONTACTS = f"""
         WHERE stored.dev_eui = excluded.dev_eui AND stored.status = excluded.status
             AND {IS_NEWER(is_authenticated="stored.is_authenticated")}
             AND excluded.seen_at > greatest(stored.seen_at, position_at) AND stored.longitude NOTNULL
-            AND excluded.seen_at - stored.seen_at <= {SILENCE_S} AND (stored.seen_at <= unknown_until) IS NOT TRUE
+            AND excluded.seen_at - stored.seen_at <= {SILENCE_S}
+            AND (stored.seen_at <= unknown_until) IS NOT TRUE
             AND (reported_version, reported_stored_version) IS NOT NULL
             AND containment = reported_containment AND containment <> {Containment.ESCAPED}
             AND NOT ({HAS_UNFENCED_CHANGE} OR {AWAITS_UNFENCED_CHECK}) IS TRUE
@@ -96,7 +97,8 @@ async def write_routine_contacts(
     dev_euis, *columns = zip(*map(_get_copied_values, candidates), strict=True)
     coordinates = zip(*[contact.position or () for contact in candidates], strict=True)
     statuses = list(map(_encode, map(_get_status, candidates)))
-    async with database.write(reuses_plans=True, lock_timeout_s=lock_timeout_s) as connection:
-        unwritten = await connection.fetchval(_UPDATE_CONTACTS, dev_euis, *columns, *coordinates, statuses)
+    [(unwritten,)] = await database.commit(
+        _UPDATE_CONTACTS, dev_euis, *columns, *coordinates, statuses, lock_timeout_s=lock_timeout_s
+    )
     written = set(dev_euis).difference(unwritten)
     return [contact for contact in contacts if contact.dev_eui not in written]

@@ -1,0 +1,1 @@
+"""The positions that collars have reported."""

@@ -1,0 +1,75 @@
+"""Reads the track of an animal or a collar."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from asyncpg import Record
+
+from cuesta.domain.history import Period
+from cuesta.protocol.fence import Point
+from cuesta.storage.connection.threads import compute_in_transaction
+from cuesta.storage.ranches.transactions import RanchSnapshot
+from cuesta.storage.tracks.blocks import HOUR_S, decode_block, decode_entries, sort_positions
+from cuesta.storage.tracks.writing import RETENTION_S
+
+# A recent row can have delayed positions, of any earlier hour.
+_SELECT_ROWS = """
+    SELECT true, block FROM position_blocks
+    WHERE ranch_id = $1 AND hour BETWEEN $3 AND $4 AND $2 BETWEEN first_dev_eui AND last_dev_eui
+    UNION ALL SELECT false, entries FROM recent_positions
+    WHERE ranch_id = $1 AND hour >= $3 - 1 AND position(decode($2, 'hex') IN entries) > 0
+"""
+
+
+class TrackPoint(NamedTuple):
+    time: int
+    position: Point
+    dev_eui: str
+
+
+async def fetch_track(
+    ranch: RanchSnapshot, periods: Sequence[Period], start: float, end: float
+) -> list[TrackPoint]:
+    """Return the positions that were reported during `periods`, from `start` to `end`, in time order.
+
+    A transfer hides all earlier positions of its collar.
+    """
+    start = max(start, ranch.now - RETENTION_S)
+    points = set()
+    for dev_eui in {period.dev_eui for period in periods}:
+        own_periods = [period for period in periods if period.dev_eui == dev_eui]
+        erased_at = max(
+            (each.ended_at for each in own_periods if each.end_reason == "transferred"), default=0
+        )
+        spans = [
+            (math.floor(max(period.started_at, start)), min(period.ended_at, end))
+            for period in own_periods
+            if period.ended_at > max(start, erased_at) and period.started_at <= end
+        ]
+        if spans:
+            points.update(await _fetch_collar_points(ranch, dev_eui, spans))
+    return sorted(points)
+
+
+async def _fetch_collar_points(
+    ranch: RanchSnapshot, dev_eui: str, spans: Sequence[tuple[float, float]]
+) -> list[TrackPoint]:
+    hours = int(min(spans)[0] // HOUR_S), int(max(end for _, end in spans) // HOUR_S)
+    rows = await ranch.connection.fetch(_SELECT_ROWS, ranch.ranch_id, dev_eui, *hours)
+    return await compute_in_transaction(ranch.connection, _decode_points, rows, dev_eui, spans)
+
+
+def _decode_points(
+    rows: Sequence[Record], dev_eui: str, spans: Sequence[tuple[float, float]]
+) -> list[TrackPoint]:
+    parts = [decode_entries(b"")]
+    for is_block, data in rows:
+        positions = decode_block(data) if is_block else decode_entries(data)
+        parts.append(positions[positions["dev_eui"] == int(dev_eui, 16)])
+    return [
+        TrackPoint(time, (longitude, latitude), dev_eui)
+        for _, time, longitude, latitude in sort_positions(np.concatenate(parts)).tolist()
+        if any(start <= time <= end for start, end in spans)
+    ]
