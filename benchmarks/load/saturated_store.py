@@ -1,6 +1,6 @@
 """Overloads a primary that has few cores through many nodes, and shows whether it recovers.
 
-    python -m benchmarks.load.saturated_store [--nodes 16] [--store-cores 1] [--edit-rate 2 --edit-rate 30]
+    python -m benchmarks.load.saturated_store [--nodes 16] [--store-cores 2] [--edit-rate 2 --edit-rate 30]
 
 Each line is one phase. Latencies are the p50 and the p99 in ms, and the slowest for releases.
 """
@@ -55,11 +55,11 @@ def print_phase(phase, edit_rate):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=16)
-    parser.add_argument("--store-cores", type=int, default=1)
+    parser.add_argument("--store-cores", type=int, default=2)
     parser.add_argument("--edit-rate", type=float, action="append", help="One for each phase.")
     parser.add_argument("--duration", type=int, default=10, help="The seconds of each phase.")
     arguments = parser.parse_args()
-    edit_rates = arguments.edit_rate or [2, 30, 30, 2, 2, 2]
+    edit_rates = arguments.edit_rate or [2, 40, 2, 2, 2]
     load = LoadPlan(
         [UPLINK_RATE_PER_NODE * arguments.nodes] * len(edit_rates), arguments.duration, edit_rates
     )

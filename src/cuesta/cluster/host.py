@@ -21,7 +21,13 @@ class HostSupervisor(Supervisor):
         if address not in (addresses := [host.address for host in layout.hosts]):
             raise ClusterError(f"the layout has no host {address}, only {', '.join(addresses)}")
         node_count = len(layout.list_hosts("backend"))
-        config = ClusterConfig(data_directory, node_count, environment=layout.environment, is_encrypted=True)
+        config = ClusterConfig(
+            data_directory,
+            node_count,
+            environment=layout.environment,
+            is_encrypted=True,
+            api_node_indexes=layout.list_api_node_indexes(),
+        )
         super().__init__(config, load_balancer_count=len(layout.list_hosts("nginx")))
 
     @property

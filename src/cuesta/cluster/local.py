@@ -35,13 +35,15 @@ class LocalCluster(Supervisor):
         return [*(service for machine in machines for service in machine), *self.ingresses]
 
     async def add_node(self) -> BackendNode:
-        """Start another backend node, and route requests to it once it is ready."""
-        node = self._create_node(len(self.nodes))
+        """Start another backend node. If it has API workers, route requests to it once it is ready."""
+        index = len(self.nodes)
+        node = self._create_node(index)
         self.nodes.append(node)
         await self.context.network.apply_changes()
         await node.start()
-        self._upstreams.addresses.append(node.endpoint.address)
-        await self._reload_load_balancers()
+        if self.config.has_api_workers(index):
+            self._upstreams.addresses.append(node.endpoint.address)
+            await self._reload_load_balancers()
         self._publish_manifest()
         return node
 

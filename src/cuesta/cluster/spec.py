@@ -4,6 +4,7 @@ Every host reads the same specification, so all of them derive the same addresse
 """
 
 import ipaddress
+from itertools import compress
 from pathlib import Path
 from typing import Annotated, Self
 
@@ -38,6 +39,7 @@ class Host(Struct, frozen=True, forbid_unknown_fields=True):
     address: str
     database: bool = False
     nodes: _Count = 0
+    api_nodes: _Count = 1  # So many of `nodes`, at most, have API workers.
     ingress_workers: _Count = 0
     generators: _Count = 0
 
@@ -45,8 +47,9 @@ class Host(Struct, frozen=True, forbid_unknown_fields=True):
         ipaddress.IPv4Address(self.address)  # Certificates and PostgreSQL's access rules name it.
 
     def count_services(self, kind: str) -> int:
-        """Each host with nodes has a load balancer, as in production."""
-        counts = {"backend": self.nodes, "nginx": self.nodes > 0, "ingress": self.ingress_workers > 0}
+        """Each host with API workers has a load balancer, as in production."""
+        has_api = min(self.nodes, self.api_nodes) > 0
+        counts = {"backend": self.nodes, "nginx": has_api, "ingress": self.ingress_workers > 0}
         return int((counts | {"database": self.database, "etcd": self.database})[kind])
 
 
@@ -68,6 +71,7 @@ class Layout(Struct, frozen=True, forbid_unknown_fields=True):
                 REPLICATED_NODE_COUNT,
             ),
             ("nodes", len(self.list_hosts("backend")), 1, MAX_NODE_COUNT),
+            ("nodes with API workers", len(self.list_api_node_indexes()), 1, MAX_NODE_COUNT),
             ("hosts with ingress_workers", len(self.list_hosts("ingress")), 1, len(self.hosts)),
             ("generators", len(self.list_queue_urls()), 1, MAX_GENERATOR_COUNT),
         ]:
@@ -85,6 +89,10 @@ class Layout(Struct, frozen=True, forbid_unknown_fields=True):
     def list_hosts(self, kind: str) -> list[Host]:
         """Return the host of each service of `kind`. The service at index i is named `{kind}-{i}`."""
         return [host for host in self.hosts for _ in range(host.count_services(kind))]
+
+    def list_api_node_indexes(self) -> list[int]:
+        has_workers = [index < host.api_nodes for host in self.hosts for index in range(host.nodes)]
+        return list(compress(range(MAX_NODE_COUNT), has_workers))
 
     def get_host(self, service_name: str) -> Host:
         kind, index = service_name.split("-")

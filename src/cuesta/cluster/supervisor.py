@@ -2,9 +2,10 @@
 
 import contextlib
 import json
+import math
 import sys
 from abc import ABC, abstractmethod
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
@@ -21,9 +22,12 @@ from cuesta.deploy.configuration import POSTGRESQL_PARAMETERS, REPLICATED_NODE_C
 from cuesta.deploy.credentials import Secrets
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import write_private_file
+from cuesta.service.overload import count_node_connections
+from cuesta.service.settings import DEFAULT_API_WORKER_COUNT
 
-CONNECTIONS_PER_NODE = 26  # A node's five processes have pools of 5 and 4 x 4, and a control connection each.
-SPARE_CONNECTION_COUNT = 20
+SPARE_CONNECTION_COUNT = 40  # For commands, preemption, and the sessions that a failed node has left.
+MIN_API_NODE_COUNT = 4
+NODES_PER_API_NODE = 6
 
 
 @dataclass(frozen=True)
@@ -42,6 +46,8 @@ class ClusterConfig:
     they stay on one machine. Benchmarks and fault scenarios enable it (journal/node-tls.md)."""
     ingress_worker_count: int | None = 1
     """None selects the default of production, which depends on the number of CPUs."""
+    api_node_indexes: Collection[int] | None = None
+    """The nodes that have API workers, and that the load balancers use. None selects the first few."""
     backend_command: Sequence[str] = (sys.executable, "-P", "-m", "cuesta", "serve")
     on_database_ready: Callable[["Supervisor"], Awaitable[None]] | None = None
     """Is awaited during the start, while the backend nodes may still be starting."""
@@ -56,10 +62,17 @@ class ClusterConfig:
     def machine_count(self) -> int:
         return min(max(self.node_count, self.database_node_count), REPLICATED_NODE_COUNT)
 
+    def has_api_workers(self, node_index: int) -> bool:
+        default_indexes = range(max(MIN_API_NODE_COUNT, math.ceil(self.node_count / NODES_PER_API_NODE)))
+        return node_index in (self.api_node_indexes or default_indexes)
+
     @property
     def database_parameters(self) -> dict[str, str]:
         """Return the parameters of PostgreSQL that this number of nodes must change."""
-        connection_count = CONNECTIONS_PER_NODE * self.node_count + SPARE_CONNECTION_COUNT
+        connection_count = SPARE_CONNECTION_COUNT + sum(
+            count_node_connections(DEFAULT_API_WORKER_COUNT * self.has_api_workers(index))
+            for index in range(self.node_count)
+        )
         is_enough = connection_count <= int(POSTGRESQL_PARAMETERS["max_connections"])
         return {} if is_enough else {"max_connections": str(connection_count)}
 
@@ -150,7 +163,9 @@ class Supervisor(ABC):
         if addresses := [node.endpoint.address for node in self.nodes]:
             environment = {**config.environment, **self.secrets.to_environment()}
             self.ingresses = self._create_ingresses(addresses, environment)
-            self._upstreams.addresses = addresses
+            self._upstreams.addresses = [
+                address for index, address in enumerate(addresses) if config.has_api_workers(index)
+            ]
             self._upstreams.ingress_address = self.ingresses[0].endpoint.address
 
     def _create_node(self, index: int) -> BackendNode:
@@ -159,8 +174,11 @@ class Supervisor(ABC):
             **{name: route_addresses(value) for name, value in self.config.environment.items()},
             **self.secrets.to_environment(),
             "CUESTA_DATABASE_URL": self.database.url,
-            "CUESTA_LOAD_BALANCER_URLS": ",".join(self.urls),
         }
+        if self.config.has_api_workers(index):
+            environment["CUESTA_LOAD_BALANCER_URLS"] = ",".join(self.urls)
+        else:
+            environment["CUESTA_API_WORKERS"] = "0"
         return BackendNode(f"backend-{index}", self.context, self.config.backend_command, environment)
 
     async def _stop_services(self) -> None:

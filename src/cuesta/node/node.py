@@ -6,10 +6,8 @@ its ranches to its peers before it closes the port, so a restart fails no reques
 
 import asyncio
 import random
-import time
 import zlib
 from contextlib import suppress
-from math import inf
 
 from cuesta.api.load_balancers import STAMP_PROCEDURE, LoadBalancers, Stamp
 from cuesta.domain.clock import Clock
@@ -243,6 +241,7 @@ class Node:
             unheard_addresses=self.peers.list_unheard_addresses(),
             reachable_dependencies=self.dependencies.list_reachable(),
             database_round_trip_s=self.dependencies.database_round_trip_s,
+            is_database_overloaded=self.database.is_throttled,
             has_database_clock_stepped=self.clock.has_database_clock_stepped(),
             networks_revision=self.networks.source_list.revision,
         )
@@ -500,12 +499,9 @@ class Node:
                 logger.info("ranches_reclaimed")
 
     async def _probe_database(self) -> bool:
-        """A slow link fails too. Unlike a slow disk or a busy pool, it delays both a commit and a read."""
-        started_at = time.monotonic()
+        """A slow link fails too, but a slow commit does not."""
         can_commit = await self.database.can_commit()
-        low_s, high_s = self.clock.offset_bounds_s
-        read_time_s = high_s - low_s if self.ranches.is_store_available else inf
-        self.dependencies.database_round_trip_s = min(time.monotonic() - started_at, read_time_s)
+        self.dependencies.database_round_trip_s = self.database.round_trip_s
         return can_commit and (self._loop_monitor.is_busy or not self.dependencies.has_slow_database_link())
 
     async def _terminate_abandoned_sessions(self) -> None:

@@ -5,7 +5,10 @@ journal/ingress.md and journal/api-isolation.md have the measurements.
 """
 
 import asyncio
+import math
+import random
 import re
+import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from http import HTTPStatus
@@ -76,11 +79,13 @@ MAX_RETRY_AFTER_S = 30
 # A request that reaches its worker later is run only if its client still waits. Otherwise a backlog would
 # consist of abandoned attempts, and sustain itself through their repetitions.
 LATE_API_REQUEST_DELAY_S = 1.0
-INTERACTIVE_WORKER_COUNT = 2  # A ranch uses one interactive worker at a time.
+# A request is refused at once while an earlier one of its class has waited this long for a connection.
+MAX_API_QUEUE_DELAY_S = 0.5
 BULK_WORKER_NICENESS = 5
 URGENT_WORKER_NICENESS = -5  # This applies only where the system allows it, as the systemd unit does.
 NODE_NICENESS = URGENT_WORKER_NICENESS  # Otherwise each busy worker gets as much CPU time as all webhooks.
-WORKER_POOL_SIZE = 4  # This counts database connections.
+WORKER_POOL_SIZE = 5  # This counts database connections, of which the last is only for urgent requests.
+SOLE_WORKER_POOL_SIZE = 2  # On a node without API workers, the bulk worker mostly sends notifications.
 # Further urgent requests use their ranch's ordinary worker, so that a release always finds a connection.
 MAX_URGENT_EDITS = WORKER_POOL_SIZE - 1
 MAX_URGENT_EDITS_PER_RANCH = 1
@@ -135,6 +140,29 @@ def get_body_size(scope: Scope) -> int:
 def is_bulk_request(scope: Scope) -> bool:
     """Return whether the request may take seconds of CPU time, or stay open."""
     return bool(_BULK_PATH.match(scope["path"])) or get_body_size(scope) > MAX_INTERACTIVE_BODY_BYTES
+
+
+def count_node_connections(api_worker_count: int) -> int:
+    """Return the most database connections of a node. Each pool has a further one for its barriers."""
+    # The others are the workers for urgent requests, for bulk requests and for streams.
+    pool_sizes = [WORKER_POOL_SIZE] * (api_worker_count + 3) if api_worker_count else [SOLE_WORKER_POOL_SIZE]
+    return sum(size + 1 for size in (DELIVERY_POOL_SIZE, *pool_sizes))
+
+
+class ApiRefusals:
+    """Gives each refusal a random `Retry-After`, so that the requests return at `API_RETRY_RATE`."""
+
+    def __init__(self) -> None:
+        self.refused_at = -math.inf
+        self._retries_end_at = 0.0  # All refused requests have returned by this monotonic time.
+
+    def build_error(self) -> HttpError:
+        now = self.refused_at = time.monotonic()
+        max_delay_s = min(max(self._retries_end_at - now, 0.0) + 1 / API_RETRY_RATE, MAX_RETRY_AFTER_S)
+        self._retries_end_at = now + max_delay_s
+        error = build_overload_error("the node is overloaded, and has not run this request")
+        error.headers = [(b"retry-after", b"%d" % random.randint(1, math.ceil(max_delay_s)))]
+        return error
 
 
 class UploadSlots:

@@ -12,6 +12,7 @@ from cuesta.reconciler.settings import DeliverySettings
 KEY_BYTES = 32
 MIN_TOKEN_LENGTH = 16
 DEFAULT_BATCH_INTERVAL_MS = 20
+DEFAULT_API_WORKER_COUNT = 2  # A ranch uses one at a time, so with two no ranch can block the others.
 NODE_ADDRESS_PATTERN = r"\A(\[[0-9A-Fa-f:]+\]|[A-Za-z0-9._-]+):[0-9]{1,5}\Z"
 
 _WILDCARD_HOSTS = ("0.0.0.0:", "[::]:")
@@ -79,6 +80,7 @@ class NodeSettings:
     gateway_broker_urls: Mapping[str, str] = field(default_factory=dict)
     delivery: DeliverySettings = field(default_factory=DeliverySettings)
     batch_interval_s: float = DEFAULT_BATCH_INTERVAL_MS / 1000
+    api_worker_count: int = DEFAULT_API_WORKER_COUNT
     tile_url: str | None = None
     tile_attribution: str = ""
 

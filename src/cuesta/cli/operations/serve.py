@@ -19,6 +19,7 @@ from cuesta.reconciler.settings import DeliverySettings, EncodingName, Scheduler
 from cuesta.service.logs import LogLevel, configure_logging
 from cuesta.service.runtime.clock import SystemClock
 from cuesta.service.settings import (
+    DEFAULT_API_WORKER_COUNT,
     DEFAULT_BATCH_INTERVAL_MS,
     NodeSettings,
     TlsFiles,
@@ -131,6 +132,10 @@ def serve(
         int,
         build_option("BATCH_INTERVAL_MS", "The delay that a busy node may add to save CPU.", min=0, max=40),
     ] = DEFAULT_BATCH_INTERVAL_MS,
+    api_workers: Annotated[
+        int,
+        build_option("API_WORKERS", "Processes for the API; 0 if no load balancer uses it.", min=0, max=8),
+    ] = DEFAULT_API_WORKER_COUNT,
     tile_url: Annotated[
         str | None, build_option("TILE_URL", "Map tiles: https://HOST/{z}/{x}/{y}.png")
     ] = None,
@@ -184,6 +189,7 @@ def serve(
             gateway_broker_urls=_parse_ranch_urls("CUESTA_GATEWAY_BROKER_URLS", gateway_broker_urls),
             delivery=delivery,
             batch_interval_s=batch_interval_ms / 1000,
+            api_worker_count=api_workers,
             tile_url=tile_url,
             tile_attribution=tile_attribution,
         )

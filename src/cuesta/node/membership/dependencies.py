@@ -20,6 +20,8 @@ _MAX_ROUND_TRIP_RATIO = 10
 _SUCCESS_LIFETIME_S = 2.5
 # This exceeds `_SUCCESS_LIFETIME_S` and a heartbeat, by which nodes can disagree about a common outage.
 SETTLING_TIME_S = 4.0
+# An overloaded database fails any node's probes at random, and a handover would add the loads of its ranches.
+OVERLOAD_SETTLING_TIME_S = 20.0
 
 Probe = Callable[[], Awaitable[bool]]
 
@@ -87,15 +89,20 @@ class Dependencies:
     def compare_with_peers(self) -> None:
         """Update `missing_names`. No ranch returns in a database outage, because it could not be loaded."""
         now = time.monotonic()
+        peers = self._list_serving_peers()
+        is_overloaded = 2 * sum(status.is_database_overloaded for status in peers) >= len(peers)
         for name, dependency in self._dependencies.items():
+            settling_time_s = (
+                OVERLOAD_SETTLING_TIME_S if is_overloaded and name == DATABASE else SETTLING_TIME_S
+            )
             dependency.missing_since = (
                 min(dependency.missing_since, now) if self._is_reachable_only_by_peer(name) else inf
             )
-            if now - dependency.missing_since > SETTLING_TIME_S:
+            if now - dependency.missing_since > settling_time_s:
                 self.missing_names.add(name)
             elif _have_recovered(dependency, self._dependencies[DATABASE]):
                 self.missing_names.discard(name)
-        if not self._list_serving_peers():
+        if not peers:
             self.missing_names.clear()
 
     def _list_serving_peers(self) -> list[NodeStatus]:

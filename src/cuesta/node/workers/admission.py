@@ -6,8 +6,6 @@ multiply as they slow down. A timeout costs a TLS handshake, so a prompt refusal
 """
 
 import asyncio
-import math
-import random
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
@@ -22,11 +20,10 @@ class _RequestSlot:
     """Runs one request at a time. A slow one gives up the slot, since it may wait for a lock or a client."""
 
     def __init__(self) -> None:
-        self.refused_at = -math.inf
+        self.refusals = overload.ApiRefusals()
         self._lock = asyncio.Lock()
         self._running_counts: Counter[str] = Counter()  # The key is the ranch id.
         self._waiting_counts: Counter[str] = Counter()  # The key is the ranch id.
-        self._retries_end_at = 0.0  # At `API_RETRY_RATE`, all refused requests have returned by then.
 
     @asynccontextmanager
     async def acquire(self, ranch_id: str, is_bulk: bool) -> AsyncIterator[None]:
@@ -55,17 +52,7 @@ class _RequestSlot:
             or self._waiting_counts.total() >= overload.MAX_WAITING_API_REQUESTS
             or self._waiting_counts[ranch_id] >= overload.MAX_WAITING_API_REQUESTS_PER_RANCH
         ):
-            self.refused_at = time.monotonic()
-            error = overload.build_overload_error("the node is overloaded, and has not run this request")
-            error.headers = [(b"retry-after", b"%d" % self._draw_retry_delay_s())]
-            raise error
-
-    def _draw_retry_delay_s(self) -> int:
-        now = time.monotonic()
-        delay_s = max(self._retries_end_at - now, 0.0) + 1 / overload.API_RETRY_RATE
-        max_delay_s = min(delay_s, overload.MAX_RETRY_AFTER_S)
-        self._retries_end_at = now + max_delay_s
-        return random.randint(1, math.ceil(max_delay_s))
+            raise self.refusals.build_error()
 
 
 class ApiAdmission:
@@ -99,7 +86,7 @@ class ApiAdmission:
         if self._get_late_receipt_time() > since:
             return True
         overloaded_at = self._get_overload_time()
-        refused_at = max(self._read_slot.refused_at, self._write_slot.refused_at)
+        refused_at = max(self._read_slot.refusals.refused_at, self._write_slot.refusals.refused_at)
         expects_repetitions = min(overloaded_at, refused_at) > now - overload.MAX_RETRY_AFTER_S
         if expects_repetitions:  # The slots admit less than an ordinary load, so idle workers need no limit.
             return running_count >= overload.MAX_SLOW_API_REQUESTS

@@ -2,7 +2,7 @@
 
 Urgent requests have their own worker, and so do bulk requests. For the others, a ranch keeps one worker while
 it has a request in progress, so no ranch can occupy both. A worker asks for a large body, so it can refuse
-one unread.
+one unread. On a node without API workers, the bulk worker runs every request.
 """
 
 import asyncio
@@ -178,20 +178,22 @@ class WorkerPool:
     def __init__(self, fork_server: ForkServer, node: Node) -> None:
         self._node = node
         self._bulk_worker = _Worker(fork_server, node, overload.BULK_WORKER_NICENESS)
-        self._urgent_worker = _Worker(fork_server, node, overload.URGENT_WORKER_NICENESS)
+        self._urgent_worker = self._bulk_worker
         self._urgent_slots = UrgentSlots()
         self._interactive_workers = [
-            _Worker(fork_server, node, 0) for _ in range(overload.INTERACTIVE_WORKER_COUNT)
+            _Worker(fork_server, node, 0) for _ in range(node.settings.api_worker_count)
         ]
+        self._edit_workers = list(self._interactive_workers)
+        if self._interactive_workers:
+            self._urgent_worker = _Worker(fork_server, node, overload.URGENT_WORKER_NICENESS)
+            self._edit_workers.append(self._urgent_worker)
 
     async def warm_up(self) -> None:
-        await asyncio.gather(
-            *(worker.warm_up() for worker in (self._urgent_worker, *self._interactive_workers))
-        )
+        await asyncio.gather(*(worker.warm_up() for worker in self._edit_workers))
 
     def start_periodic_calls(self) -> None:
         self._node.tasks.start_periodic(self._bulk_worker.send_notifications, notifier.POLL_INTERVAL_S)
-        for worker in (self._bulk_worker, self._urgent_worker, *self._interactive_workers):
+        for worker in (self._bulk_worker, *self._edit_workers):
             self._node.tasks.start_periodic(worker.check_api_worker, HEALTH_CHECK_INTERVAL_S)
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
@@ -220,7 +222,7 @@ class WorkerPool:
             await send_problem(send, error)
 
     def _select_worker(self, ranch_id: str, scope: Scope) -> _Worker:
-        if overload.is_bulk_request(scope):
+        if overload.is_bulk_request(scope) or not self._interactive_workers:
             return self._bulk_worker
         return min(
             self._interactive_workers,

@@ -5,8 +5,8 @@ import gc
 import os
 import socket
 import time
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
 from typing import Any, cast
 
@@ -14,21 +14,27 @@ import uvloop
 from starlette.types import Message, Scope
 
 from cuesta.api.app import create_app
+from cuesta.api.context import classify_request
 from cuesta.api.live_view import LiveView
 from cuesta.node.workers.channel import Channel
 from cuesta.node.workers.notifier import Notifier
 from cuesta.node.workers.warm_up import load_edit_code, prepare_edit_statements
-from cuesta.service.http.asgi import send_problem
+from cuesta.service.http.asgi import HttpError, send_problem
 from cuesta.service.logs import logger
 from cuesta.service.overload import (
     LATE_API_REQUEST_DELAY_S,
+    MAX_API_QUEUE_DELAY_S,
     MAX_RELAYED_CHUNK_BYTES,
+    SOLE_WORKER_POOL_SIZE,
     WORKER_POOL_SIZE,
+    ApiRefusals,
     build_overload_error,
+    is_bulk_request,
 )
 from cuesta.service.runtime.clock import VerifiedClock
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.service.settings import NodeSettings
+from cuesta.storage.connection.admission import WorkClass
 from cuesta.storage.connection.database import Database
 from cuesta.storage.cooperative.event_stream import number_events
 from cuesta.storage.errors import RequestError, StoreUnavailableError
@@ -56,7 +62,9 @@ class ApiWorker:
     def __init__(self, settings: NodeSettings, clock: VerifiedClock) -> None:
         self._clock = clock
         self._channel = Channel([self.handle_request, self.get_health, self.warm_up, self.send_notifications])
-        self._database = Database(settings.database_url, WORKER_POOL_SIZE)
+        pool_size = WORKER_POOL_SIZE if settings.api_worker_count else SOLE_WORKER_POOL_SIZE
+        self._database = Database(settings.database_url, pool_size)
+        self._refusals = {WorkClass.NORMAL: ApiRefusals(), WorkClass.READ: ApiRefusals()}
         self._database.add_change_listener(partial(self._channel.start_call, "announce_change"))
         self._notifier = Notifier(self._database, clock, BackgroundTasks())
         live_view = cast(LiveView, _RemoteLiveView(self._channel))
@@ -85,6 +93,35 @@ class ApiWorker:
             # Readers of the stream then find little left to number.
             await number_events(self._database, waits_for_lock=False)
 
+    async def _find_refusal(self, request_id: int, scope: Scope) -> HttpError | None:
+        work_class = classify_request(scope)
+        is_sheddable = work_class in self._refusals and scope["path"].startswith("/v1/")
+        if is_sheddable and self._database.create_view(work_class).queue_delay_s > MAX_API_QUEUE_DELAY_S:
+            return self._refusals[work_class].build_error()
+        is_late = time.monotonic() - scope["arrival"].read_at > LATE_API_REQUEST_DELAY_S
+        if is_late and await self._channel.call("is_abandoned", request_id):
+            return build_overload_error("the client has stopped waiting")
+        return None
+
+    @asynccontextmanager
+    async def _cancel_if_abandoned(self, request_id: int) -> AsyncIterator[None]:
+        async def watch_client() -> None:
+            while True:
+                await asyncio.sleep(LATE_API_REQUEST_DELAY_S)
+                if await self._channel.call("is_abandoned", request_id):
+                    return timeout.reschedule(0)
+
+        try:
+            async with asyncio.timeout(None) as timeout:
+                watcher = asyncio.create_task(watch_client())
+                try:
+                    yield
+                finally:
+                    watcher.cancel()
+        except TimeoutError:
+            if not timeout.expired():
+                raise
+
     async def handle_request(
         self, request_id: int, scope: Scope, clock_offset_bounds_s: tuple[float, float]
     ) -> list[Message]:
@@ -106,13 +143,16 @@ class ApiWorker:
             if not has_more:
                 messages.append(message)
 
-        is_late = time.monotonic() - scope["arrival"].read_at > LATE_API_REQUEST_DELAY_S
-        if is_late and await self._channel.call("is_abandoned", request_id):
-            await send_problem(send_message, build_overload_error("the client has stopped waiting"))
+        if refusal := await self._find_refusal(request_id, scope):
+            await send_problem(send_message, refusal)
             return messages
         scope["find_interruption"] = partial(self._channel.call, "find_interruption", request_id)
+        # A write checks its client by itself, and a bulk request must keep its slot while its thread runs.
+        is_cancellable = scope["method"] == "GET" and not is_bulk_request(scope)
+        receive = partial(self._channel.call, "receive_message", request_id)
         try:
-            await self._app(scope, partial(self._channel.call, "receive_message", request_id), send_message)
+            async with self._cancel_if_abandoned(request_id) if is_cancellable else nullcontext():
+                await self._app(scope, receive, send_message)
         except Exception:  # The application has sent its response to this.
             logger.exception("request_failed", method=scope["method"], path=scope["path"])
         return messages

@@ -31,6 +31,7 @@ class NodeStatus(Struct, frozen=True, omit_defaults=True):
     has_database_clock_stepped: bool = False
     database_round_trip_s: float = 0.0
     networks_revision: int = 0
+    is_database_overloaded: bool = False
 
 
 class Hints(Struct):
