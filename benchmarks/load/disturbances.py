@@ -8,13 +8,10 @@ import time
 import psutil
 
 from benchmarks.load.generator import DisturbedGenerator
+from cuesta.bench import disruptions
+from cuesta.bench.disruptions import RECOVERED_SECOND_COUNT
 from cuesta.bench.generator import Generator
 from cuesta.cluster.tasks import run_concurrently
-
-# A second is normal if none of its webhooks failed, and 99% were answered within this time.
-NORMAL_P99_MS = 250
-RECOVERED_SECOND_COUNT = 3
-BACKLOG_DURATION_S = 600
 
 
 async def pause_services(services, duration_s):
@@ -74,17 +71,6 @@ async def send_copies(cluster, generators, duration_s):
     await generators.call_all(DisturbedGenerator.set_deduplication, True)
 
 
-async def collect_backlog(cluster, generators, duration_s):
-    """This blocks the generators, so it needs a phase without load."""
-    await generators.call_all(DisturbedGenerator.collect_backlog, BACKLOG_DURATION_S)
-
-
-async def send_backlog(cluster, generators, duration_s):
-    started_at = time.monotonic()
-    webhook_count = sum(await generators.call_all(DisturbedGenerator.send_backlog))
-    print(f"a backlog of {webhook_count} took {time.monotonic() - started_at:.0f} s")
-
-
 async def withhold_half_of_the_cpus(cluster, generators, duration_s):
     cpus = sorted(os.sched_getaffinity(cluster.nodes[-1].pid))
     set_affinity(cluster.services, cpus[: len(cpus) // 2])
@@ -114,8 +100,6 @@ async def run_schedule(schedule, cluster, generators, started_at):
 
 def measure_recovery_s(timeline, end_s):
     """Return the time from `end_s` to the first of three normal seconds, or None if the run has none."""
-    is_normal = [
-        not second.failure_count and (second.p99_ms or 0) <= NORMAL_P99_MS for second in timeline[end_s:]
-    ]
+    is_normal = [disruptions.is_normal("webhook", second) for second in timeline[end_s:]]
     starts = range(len(is_normal) - RECOVERED_SECOND_COUNT + 1)
     return next((start for start in starts if all(is_normal[start : start + RECOVERED_SECOND_COUNT])), None)

@@ -40,6 +40,7 @@ class Case:
     node_count: int = 3
     core_count: int = 3
     large_ranch_size: int = 0
+    backlog_at_s: int | None = None
 
 
 def build_pause_case(duration_s):
@@ -58,9 +59,7 @@ CASES = {
     "ingress-restart": Case([1100] * 2, 10, ((disturbances.restart_ingress, 5, 0),)),
     "peak": Case([1100] * 3, 15, ((disturbances.kill_node, 15, 0),)),
     "takeover": Case([2700] * 3, 10, ((disturbances.kill_node, 10, 0),), collar_count=300_000, core_count=7),
-    "backlog": Case(
-        [0, *[1100] * 4], 12, ((disturbances.collect_backlog, 0, 0), (disturbances.send_backlog, 24, 0))
-    ),
+    "backlog": Case([1100] * 4, 12, backlog_at_s=12),
     "million-steady": build_million_case([15_000] * 2, 20),
     "million": build_million_case([18_000] * 3, 20, ((disturbances.kill_node, 40, 0),)),
     "million-large-ranch": build_million_case([18_000] * 2, 15, large_ranch_size=50_000),
@@ -107,7 +106,7 @@ def run_case(case, dialect, seed=1, prints_timeline=False):
     options = BenchOptions(
         collar_count=case.collar_count,
         seed=seed,
-        load=LoadPlan(case.rates, case.phase_duration_s),
+        load=LoadPlan(case.rates, case.phase_duration_s, backlog_at_s=case.backlog_at_s),
         traffic=Traffic(dialect=dialect),
         setup=LocalSetup(
             node_count=case.node_count,
@@ -133,6 +132,8 @@ def run_case(case, dialect, seed=1, prints_timeline=False):
 def list_recoveries(case, report):
     """Return the name of each burst and disturbance, with the seconds from its end to normal service."""
     ends = [(disturb.__name__, start_s + duration_s) for disturb, start_s, duration_s in case.schedule]
+    if report.backlog_end_s is not None:
+        ends.append(("backlog", report.backlog_end_s))
     for index, (earlier, later) in enumerate(pairwise(case.rates), 1):
         if later < earlier:
             ends.append(("burst", index * case.phase_duration_s))

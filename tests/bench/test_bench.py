@@ -5,11 +5,12 @@ from types import SimpleNamespace
 
 import pytest
 
+from cuesta.bench.disruptions import Disruption, find_disruptions
 from cuesta.bench.farmers import find_violation
 from cuesta.bench.fleet import Fleet
 from cuesta.bench.node_settings import build_node_environment
 from cuesta.bench.plan import Traffic, plan_ranches, split_ranches
-from cuesta.bench.samples import Samples, summarize_samples
+from cuesta.bench.samples import Samples, Summary, summarize_samples
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.simulation.bench import MAX_COLLAR_COUNT, bench
 from cuesta.cluster.local import ClusterConfig, LocalCluster
@@ -35,6 +36,27 @@ async def test_a_local_cluster_confirms_every_collar_while_a_node_is_killed(opti
     assert report["phases"][0]["operations"]["release"]["success_count"] > 0
     [machine] = report["phases"][0]["machines"].values()
     assert machine["role_cores"].keys() == {"generator", "ingress", "node", "api", "store", "load_balancer"}
+
+
+async def test_a_run_can_have_a_backlog_and_a_cold_start():
+    options = "--nodes=1", "--database-nodes=1", "--warm-up", "--backlog-at=0", "--restart-nodes-at=4"
+    status, report = await run_bench(*options, load=["--rate=100", "--duration=6"])
+    assert status == 0, report
+    backlog = report["phases"][0]["operations"]["backlog"]
+    assert backlog["success_count"] + backlog["failure_count"] >= 400  # 200 collars report every 300 s.
+    assert any(entry["operation"] == "webhook" and entry["end_s"] > 4 for entry in report["disruptions"])
+
+
+def test_a_disruption_ends_only_with_three_normal_seconds():
+    seconds = {
+        ".": Summary(9, 0, 1, 2, 2, 2),
+        "s": Summary(9, 0, 1, 300, 300, 300),
+        "f": Summary(7, 2, 1, *[None] * 3),
+    }
+    assert find_disruptions("webhook", [seconds[state] for state in ".f..sf...s"]) == [
+        Disruption("webhook", 1, 6, 4),
+        Disruption("webhook", 9, 10, 0),
+    ]
 
 
 async def test_edit_rates_releases_and_consoles_apply_to_their_phases():
@@ -136,6 +158,8 @@ def test_a_failure_counts_as_an_infinite_latency():
     [
         ({"cores": 10_000}, "leaves no CPU"),
         ({"kill_node_at": 30}, "after the end of the run"),
+        ({"backlog_at": 30}, "--backlog-at 30 is after the end"),
+        ({"kill_primary_at": 1, "database_nodes": 1}, "needs --database-nodes 3"),
         ({"group_fraction": 1, "rate": [100]}, "runs in real time"),
         ({"database_nodes": 2}, "must be 1 or 3"),
         ({"rate": [1, 2, 3], "edit_rate": [1, 2]}, "one for each of the 3 phases"),

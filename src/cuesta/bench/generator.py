@@ -16,6 +16,7 @@ from random import Random
 from msgspec import structs
 
 from cuesta.bench import plan
+from cuesta.bench.backlog import Backlog
 from cuesta.bench.consoles import Consoles
 from cuesta.bench.farmers import Farmers
 from cuesta.bench.fleet import Device, Fleet
@@ -103,6 +104,7 @@ class Generator:
         self._pool = HttpPool(
             target.webhook_urls, target.webhook_token, math.ceil(self._share * MAX_CONNECTION_COUNT)
         )
+        self._backlog = Backlog(target, self._share)
         # A transport keeps to its first URL while that answers.
         self._api_urls = Random(self._ranch_plans[0].ranch_id).sample(target.urls, len(target.urls))
         transport = Transport(self._api_urls, target.admin_token, API_RETRY_POLICY, None)
@@ -145,6 +147,20 @@ class Generator:
             await self._wait_for_responses()
             devices = [uplink.device for uplink in uplinks if not uplink.is_answered]
 
+    async def collect_backlog(self, duration_s: int) -> None:
+        """Let the collars report for `duration_s` of the fleet's time, and keep the webhooks."""
+        fleet = self._fleet
+        end_s = fleet.time_s + duration_s
+        while fleet.time_s < end_s:
+            device = fleet.pop_transmitter()
+            now = self._publish_time(device)
+            payload, _, _ = device.build_report(now, self._random_generator)
+            path, bodies = self._server.receive_uplink(device, payload, now)
+            self._backlog.webhooks += [(path, body) for body in bodies]
+            device.open_window = None
+            fleet.schedule_report(device)
+        self._next_api_call_s = fleet.time_s
+
     async def set_queue_delay(self, delay_s: float) -> None:
         """Delay the responses of the queue API, like a slow network server."""
         self._queue_delay_s = delay_s
@@ -164,6 +180,11 @@ class Generator:
             self._next_api_call_s = math.inf
         async with self._consoles.measure_consoles(self._result.samples["console"]):
             async with asyncio.TaskGroup() as self._api_calls:
+                if load.backlog_at_s is not None:
+                    times = started_at + load.backlog_at_s, started_at + load.duration_s
+                    self._api_calls.create_task(
+                        self._backlog.send_webhooks(self._result.samples["backlog"], *times)
+                    )
                 for index in range(len(load.rates)):
                     await self._measure_phase(load, index, started_at + index * load.phase_duration_s)
             await self._wait_for_responses()
@@ -322,9 +343,11 @@ class Generator:
         while True:
             await asyncio.sleep(EXPIRY_INTERVAL_S)
             self._pool.expire_requests()
+            self._backlog.pool.expire_requests()
 
     async def _wait_for_responses(self) -> None:
-        while not self._pool.is_idle:  # noqa: ASYNC110 - An event would add work to every response.
+        # An event would add work to every response.
+        while not (self._pool.is_idle and self._backlog.pool.is_idle):  # noqa: ASYNC110
             await asyncio.sleep(EXPIRY_INTERVAL_S)
         for device in self._fleet.devices.values():
             device.open_window = None

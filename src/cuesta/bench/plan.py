@@ -28,6 +28,7 @@ RANCH_ACTIVITY_SIGMA = 1.5  # The busiest tenth of the ranches make about 60% of
 ESCAPES_PER_REPORT = 0.0005
 RELEASE_INTERVAL_S = 1.0  # The real time between the emergency releases of one small ranch.
 MAX_GROUP_WARM_UP_S = 7200
+BACKLOG_DURATION_S = 600
 
 
 class Mix(StrEnum):
@@ -94,6 +95,9 @@ class LoadPlan:
     # The edits per real second in each phase. Without them, farmers edit on the fleet's clock.
     edit_rates: list[float] | None = None
     release_rate: int = 1
+    # From then, the reports of `backlog_duration_s` on the fleet's clock are sent beside the live ones.
+    backlog_at_s: int | None = None
+    backlog_duration_s: int = BACKLOG_DURATION_S
 
     @property
     def duration_s(self) -> int:

@@ -3,6 +3,7 @@
 from collections import Counter
 from dataclasses import dataclass, field
 
+from cuesta.bench.disruptions import NORMAL_P99_MS, Disruption, find_disruptions
 from cuesta.bench.plan import LoadPlan
 from cuesta.bench.samples import OPERATIONS, GeneratorResult, Operation, Summary, summarize_samples
 from cuesta.bench.usage.database import DatabaseReport, DatabaseSample, summarize_database
@@ -58,6 +59,8 @@ class BenchReport:
     timeline: list[Summary]  # The webhooks of each second of scheduled time.
     enqueue_timeline: list[Summary]
     edit_timeline: list[Summary]
+    disruptions: list[Disruption]
+    backlog_end_s: int | None  # By this second, the last webhook of the backlog was sent.
     failure_statuses: dict[int, int]
     queue_request_count: int
     confirmation_count: int
@@ -77,12 +80,19 @@ def build_report(collar_count: int, load: LoadPlan, measurements: Measurements) 
             _summarize(results, operation, range(second, second + 1)) for second in range(load.duration_s)
         ]
 
+    backlog_seconds = [second for result in results for second in result.samples["backlog"].histograms]
     return BenchReport(
         collar_count=collar_count,
         phases=[_build_phase(collar_count, load, measurements, index) for index in range(len(load.rates))],
         timeline=build_timeline("webhook"),
         enqueue_timeline=build_timeline("enqueue"),
         edit_timeline=build_timeline("edit"),
+        disruptions=[
+            disruption
+            for name in NORMAL_P99_MS
+            for disruption in find_disruptions(name, build_timeline(name))
+        ],
+        backlog_end_s=max(backlog_seconds) + 1 if backlog_seconds else None,
         queue_request_count=sum(result.queue_request_count for result in results),
         failure_statuses=dict(sum((Counter(result.failure_statuses) for result in results), Counter[int]())),
         confirmation_count=sum(result.confirmation_count for result in results),

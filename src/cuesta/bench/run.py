@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from cuesta.bench.generator import Generator
 from cuesta.bench.hosts import messages
@@ -12,8 +12,8 @@ from cuesta.bench.hosts.messages import Host, Reply, Step
 from cuesta.bench.operator import Operator
 from cuesta.bench.plan import RANCHES_PER_CELL, LoadPlan, Traffic, assign_consoles, plan_ranches
 from cuesta.bench.report import BenchReport, Measurements, Snapshots, build_report
-from cuesta.bench.setups import LocalSetup, RemoteSetup, Testbed
-from cuesta.bench.usage.database import sample_database
+from cuesta.bench.setups import LocalFault, LocalSetup, RemoteSetup, Testbed
+from cuesta.bench.usage.database import sample_database, wait_for_contacts
 from cuesta.bench.usage.machine import MachineSnapshot
 from cuesta.cluster.tasks import run_concurrently
 from cuesta.simulator.run.errors import SimulationError, translate_errors
@@ -38,7 +38,7 @@ class BenchOptions:
     # (journal/ingress.md).
     warms_up: bool = False
     console_count: int = 0
-    kill_node_at_s: int | None = None
+    fault_times_s: dict[LocalFault, int] = field(default_factory=dict)
 
 
 async def run_bench(options: BenchOptions, show_progress: ProgressCallback) -> BenchReport:
@@ -89,6 +89,12 @@ async def _prepare_fleet(
     await operator.wait_for_placement()
     show_progress("Finishing the warm-up", 0)
     await _run_step(testbed, messages.FinishWarmUp(options.warms_up))
+    if options.warms_up and testbed.database_url:
+        show_progress("Waiting for the warm-up's contacts", 0)
+        await wait_for_contacts(testbed.database_url)
+    if options.load.backlog_at_s is not None:
+        show_progress("Collecting the backlog", 0)
+        await _run_step(testbed, messages.CollectBacklog(options.load.backlog_duration_s))
 
 
 async def _measure_load(
@@ -112,9 +118,10 @@ async def _measure_load(
             await asyncio.sleep(started_at + elapsed_s - time.monotonic())
             if elapsed_s % load.phase_duration_s == 0:
                 snapshots.append(tasks.create_task(_take_snapshots(testbed)))
-            if testbed.kill_node and elapsed_s == options.kill_node_at_s:
-                await snapshots[-1]  # A phase that has ended still includes the node.
-                await testbed.kill_node()
+            for fault, fault_time_s in options.fault_times_s.items():
+                if testbed.inject_fault and elapsed_s == fault_time_s:
+                    await snapshots[-1]  # A phase that has ended still includes the service.
+                    tasks.create_task(testbed.inject_fault(fault))
             show_progress("Sending webhooks", elapsed_s)
     results = [result for reply in generation.result() for result in reply.results]
     results[0].samples["release"] = releases.result()

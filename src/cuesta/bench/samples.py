@@ -7,7 +7,17 @@ from typing import Literal, get_args
 
 # A `receipt` is an uplink with a new receipt or an escape.
 Operation = Literal[
-    "webhook", "uplink", "receipt", "enqueue", "edit", "read", "release", "timer", "group_frame", "console"
+    "webhook",
+    "uplink",
+    "receipt",
+    "enqueue",
+    "edit",
+    "read",
+    "release",
+    "timer",
+    "group_frame",
+    "console",
+    "backlog",
 ]
 OPERATIONS: tuple[Operation, ...] = get_args(Operation)
 

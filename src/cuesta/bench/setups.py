@@ -7,6 +7,7 @@ import ssl
 import tempfile
 from collections.abc import AsyncIterator, Callable, Coroutine
 from dataclasses import dataclass, field, replace
+from enum import Enum
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -35,6 +36,14 @@ from cuesta.simulator.run.worker_process import WorkerPool
 Disturbance = Callable[[LocalCluster, WorkerPool[Generator], float], Coroutine[Any, Any, None]]
 
 
+class LocalFault(Enum):
+    """Each value is the option that schedules it."""
+
+    KILL_NODE = "--kill-node-at"
+    KILL_PRIMARY = "--kill-primary-at"
+    RESTART_NODES = "--restart-nodes-at"
+
+
 @dataclass(frozen=True)
 class Testbed:
     target: Target
@@ -42,7 +51,7 @@ class Testbed:
     load_hosts: list[Host]
     database_url: str | None
     disturb_cluster: Callable[[float], Coroutine[Any, Any, None]] | None = None
-    kill_node: Callable[[], Coroutine[Any, Any, object]] | None = None
+    inject_fault: Callable[[LocalFault], Coroutine[Any, Any, None]] | None = None
 
     def select_target(self, host: Host) -> Target:
         """A generator uses the ingress on its own host if there is one, as a network server does."""
@@ -94,8 +103,21 @@ class LocalSetup:
                 [host],
                 cluster.database.url,
                 partial(self.disturb_cluster, cluster, host.pool) if self.disturb_cluster else None,
-                partial(cluster.inject_fault, "kill", "backend"),
+                partial(_inject_fault, cluster, cpus[: self.core_count]),
             )
+
+
+async def _inject_fault(cluster: LocalCluster, cluster_cpus: list[int], fault: LocalFault) -> None:
+    if fault is not LocalFault.RESTART_NODES:
+        await cluster.inject_fault("kill", "backend" if fault is LocalFault.KILL_NODE else "database_primary")
+        return
+    own_cpus = os.sched_getaffinity(0)
+    await run_concurrently(node.kill() for node in cluster.nodes)
+    os.sched_setaffinity(0, cluster_cpus)
+    try:
+        await run_concurrently(node.start() for node in cluster.nodes)
+    finally:
+        os.sched_setaffinity(0, own_cpus)
 
 
 @dataclass(frozen=True)

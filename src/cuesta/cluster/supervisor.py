@@ -22,9 +22,10 @@ from cuesta.deploy.configuration import POSTGRESQL_PARAMETERS, REPLICATED_NODE_C
 from cuesta.deploy.credentials import Secrets
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import write_private_file
-from cuesta.service.overload import count_node_connections
-from cuesta.service.settings import DEFAULT_API_WORKER_COUNT
 
+# These add up the pools of a node's processes, each with its control connection.
+CONNECTIONS_PER_NODE = 9
+CONNECTIONS_PER_API_NODE = 36
 SPARE_CONNECTION_COUNT = 40  # For commands, preemption, and the sessions that a failed node has left.
 MIN_API_NODE_COUNT = 4
 NODES_PER_API_NODE = 6
@@ -70,7 +71,7 @@ class ClusterConfig:
     def database_parameters(self) -> dict[str, str]:
         """Return the parameters of PostgreSQL that this number of nodes must change."""
         connection_count = SPARE_CONNECTION_COUNT + sum(
-            count_node_connections(DEFAULT_API_WORKER_COUNT * self.has_api_workers(index))
+            CONNECTIONS_PER_API_NODE if self.has_api_workers(index) else CONNECTIONS_PER_NODE
             for index in range(self.node_count)
         )
         is_enough = connection_count <= int(POSTGRESQL_PARAMETERS["max_connections"])

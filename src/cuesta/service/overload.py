@@ -142,13 +142,6 @@ def is_bulk_request(scope: Scope) -> bool:
     return bool(_BULK_PATH.match(scope["path"])) or get_body_size(scope) > MAX_INTERACTIVE_BODY_BYTES
 
 
-def count_node_connections(api_worker_count: int) -> int:
-    """Return the most database connections of a node. Each pool has a further one for its barriers."""
-    # The others are the workers for urgent requests, for bulk requests and for streams.
-    pool_sizes = [WORKER_POOL_SIZE] * (api_worker_count + 3) if api_worker_count else [SOLE_WORKER_POOL_SIZE]
-    return sum(size + 1 for size in (DELIVERY_POOL_SIZE, *pool_sizes))
-
-
 class ApiRefusals:
     """Gives each refusal a random `Retry-After`, so that the requests return at `API_RETRY_RATE`."""
 

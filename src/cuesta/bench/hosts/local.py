@@ -45,6 +45,8 @@ class LocalHost:
                 await self.pool.call_all(self._generator_type.start_warm_up, is_whole_fleet)
             case messages.FinishWarmUp(is_whole_fleet):
                 await self.pool.call_all(self._generator_type.finish_warm_up, is_whole_fleet)
+            case messages.CollectBacklog(duration_s):
+                await self.pool.call_all(self._generator_type.collect_backlog, duration_s)
             case messages.GenerateLoad(load, delay_s):
                 started_at = time.monotonic() + delay_s
                 return Reply(

@@ -34,6 +34,10 @@ class FinishWarmUp(Struct, frozen=True, tag=True):
     is_whole_fleet: bool
 
 
+class CollectBacklog(Struct, frozen=True, tag=True):
+    duration_s: int
+
+
 class GenerateLoad(Struct, frozen=True, tag=True):
     load: LoadPlan
     delay_s: float  # The load starts this long after the step arrives, so the hosts need no common clock.
@@ -48,7 +52,14 @@ class TakeSnapshot(Struct, frozen=True, tag=True):
 
 
 Step = (
-    StartGenerators | RegisterFleet | StartWarmUp | FinishWarmUp | GenerateLoad | VerifyFleet | TakeSnapshot
+    StartGenerators
+    | RegisterFleet
+    | StartWarmUp
+    | FinishWarmUp
+    | CollectBacklog
+    | GenerateLoad
+    | VerifyFleet
+    | TakeSnapshot
 )
 
 

@@ -4,16 +4,18 @@ import asyncio
 import contextlib
 import time
 from collections import Counter
+from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from itertools import pairwise
 from typing import NamedTuple
 
 from cuesta.simulator.run.errors import SimulationError
-from cuesta.storage.connection.database import Database
+from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
 from cuesta.storage.errors import StoreUnavailableError
 
 SAMPLE_INTERVAL_S = 0.2
 _CHECK_ATTEMPTS = 5
+_CONTACT_SETTLING_TIME_S = 1.5  # Above the interval at which a throttled node writes contacts.
 _IDLE = "idle"
 
 # A role without privileges sees the wait events of its own sessions, which are those of the backend.
@@ -46,18 +48,39 @@ class DatabaseReport:
     commits_per_second: float
 
 
-async def check_database(url: str) -> None:
-    """Raise SimulationError if this machine cannot sample the database, whose figures would be missing."""
+@contextlib.asynccontextmanager
+async def _open_database(url: str, purpose: str) -> AsyncIterator[Database]:
     try:
         async with Database(url, pool_size=1) as database:
-            for _ in range(_CHECK_ATTEMPTS - 1):
-                with contextlib.suppress(StoreUnavailableError):
-                    await database.poll(_SELECT_SAMPLE)
-                    return
-                await asyncio.sleep(SAMPLE_INTERVAL_S)
-            await database.poll(_SELECT_SAMPLE)
+            yield database
     except (StoreUnavailableError, ValueError) as error:
-        raise SimulationError(f"cannot sample the database from this machine: {error}") from None
+        raise SimulationError(f"cannot {purpose}: {error}") from None
+
+
+async def check_database(url: str) -> None:
+    """Raise SimulationError if this machine cannot sample the database, whose figures would be missing."""
+    async with _open_database(url, "sample the database from this machine") as database:
+        for _ in range(_CHECK_ATTEMPTS - 1):
+            with contextlib.suppress(StoreUnavailableError):
+                await database.poll(_SELECT_SAMPLE)
+                return
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
+        await database.poll(_SELECT_SAMPLE)
+
+
+async def wait_for_contacts(url: str) -> None:
+    """Wait until the nodes have written the warm-up's contacts, and analyze the tables that it has filled."""
+    async with _open_database(url, "wait for the contacts in the database") as database:
+        previous_count = None
+        while True:
+            async with database.read(BULK_TIMEOUT_S) as connection:
+                contact_count = await connection.fetchval("SELECT count(*) FROM contacts")
+            if contact_count == previous_count:
+                break
+            previous_count = contact_count
+            await asyncio.sleep(_CONTACT_SETTLING_TIME_S)
+        async with database.write(BULK_TIMEOUT_S) as connection:
+            await connection.execute("ANALYZE (SKIP_LOCKED) collars, contacts, edits, ranches")
 
 
 async def sample_database(url: str, end_time: float) -> list[DatabaseSample]:

@@ -8,10 +8,18 @@ from typing import Annotated
 import typer
 import uvloop
 
-from cuesta.bench.plan import IDLE_INTERVAL_S, MAX_GROUP_WARM_UP_S, RANCHES_PER_CELL, LoadPlan, Mix, Traffic
+from cuesta.bench.plan import (
+    BACKLOG_DURATION_S,
+    IDLE_INTERVAL_S,
+    MAX_GROUP_WARM_UP_S,
+    RANCHES_PER_CELL,
+    LoadPlan,
+    Mix,
+    Traffic,
+)
 from cuesta.bench.report import BenchReport
 from cuesta.bench.run import BenchOptions, run_bench
-from cuesta.bench.setups import LocalSetup, RemoteSetup
+from cuesta.bench.setups import LocalFault, LocalSetup, RemoteSetup
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.common.output import JsonOption, create_progress, print_json, print_warning
 from cuesta.cli.operations.cluster import load_spec
@@ -61,6 +69,12 @@ def bench(
         ),
     ] = None,
     release_rate: Annotated[int, typer.Option(min=0, max=1000, help="Emergency releases per second.")] = 1,
+    backlog_at: Annotated[
+        int | None, typer.Option(min=0, help="After this many seconds, also send a backlog of old reports.")
+    ] = None,
+    backlog_duration: Annotated[
+        int, typer.Option(min=1, max=3600, help="The seconds of the fleet's reports in that backlog.")
+    ] = BACKLOG_DURATION_S,
     consoles: Annotated[int, typer.Option(min=0, max=100_000, help="Keep this many consoles open.")] = 0,
     mix: Annotated[Mix, typer.Option(help="The proportions of the traffic.")] = Mix.DAWN,
     dialect: Annotated[Dialect, typer.Option(help="The network server to imitate.")] = Dialect.TTS,
@@ -101,6 +115,12 @@ def bench(
     ] = None,
     kill_node_at: Annotated[
         int | None, typer.Option(min=0, help="Kill a node after this many seconds.", rich_help_panel=_LOCAL)
+    ] = None,
+    kill_primary_at: Annotated[
+        int | None, typer.Option(min=0, help="Likewise kill the database primary.", rich_help_panel=_LOCAL)
+    ] = None,
+    restart_nodes_at: Annotated[
+        int | None, typer.Option(min=0, help="Likewise kill and start all nodes.", rich_help_panel=_LOCAL)
     ] = None,
     tls: Annotated[
         bool | None,
@@ -151,14 +171,17 @@ def bench(
         group_warm_up,
     )
     rates = _select_rates(rate, collars, traffic)
-    load = LoadPlan(rates, duration, _select_edit_rates(edit_rate, len(rates)), release_rate)
+    edit_rates = _select_edit_rates(edit_rate, len(rates))
+    load = LoadPlan(rates, duration, edit_rates, release_rate, backlog_at, backlog_duration)
+    times_s = zip(LocalFault, (kill_node_at, kill_primary_at, restart_nodes_at), strict=True)
+    fault_times_s = {fault: time_s for fault, time_s in times_s if time_s is not None}
+    _check_schedule(load, fault_times_s, traffic, database_nodes)
     if large_ranch > collars:
         raise CommandError(f"--large-ranch {large_ranch} exceeds --collars {collars}")
     has_urls = bool(url or queue_url or webhook_url)
-    if (has_urls or spec or worker) and (cores, kill_node_at, tls) != (None, None, None):
-        raise CommandError("--cores, --kill-node-at and --tls apply only to a local cluster")
-    if (kill_node_at or 0) >= load.duration_s:
-        raise CommandError(f"--kill-node-at {kill_node_at} is after the end of the run")
+    if (has_urls or spec or worker) and (fault_times_s or (cores, tls) != (None, None)):
+        options_text = ", ".join(fault.value for fault in LocalFault)
+        raise CommandError(f"--cores, {options_text} and --tls apply only to a local cluster")
     if spec and has_urls:
         raise CommandError("--spec replaces --url, --webhook-url and --queue-url")
     setup: LocalSetup | RemoteSetup
@@ -172,7 +195,7 @@ def bench(
             nodes, database_nodes, generator_count, cores, is_encrypted=tls is not False
         )
     options = BenchOptions(
-        collars, seed, load, traffic, setup, ranches_per_cell, large_ranch, warm_up, consoles, kill_node_at
+        collars, seed, load, traffic, setup, ranches_per_cell, large_ranch, warm_up, consoles, fault_times_s
     )
     _print_result(_run_with_progress(options), as_json)
 
@@ -189,6 +212,19 @@ def _print_result(report: BenchReport, as_json: bool) -> None:
     if report.violations:
         details = "\n".join(report.violations[:LISTED_VIOLATION_COUNT])
         raise CommandError(f"{len(report.violations):,} collars have a wrong state:\n{details}", EXIT_FAILURE)
+
+
+def _check_schedule(
+    load: LoadPlan, fault_times_s: dict[LocalFault, int], traffic: Traffic, database_node_count: int
+) -> None:
+    times_s = {fault.value: time_s for fault, time_s in fault_times_s.items()}
+    for option, time_s in (times_s | {"--backlog-at": load.backlog_at_s or 0}).items():
+        if time_s >= load.duration_s:
+            raise CommandError(f"{option} {time_s} is after the end of the run")
+    if load.backlog_at_s is not None and traffic.group_fraction:
+        raise CommandError("--group-fraction runs in real time, so it cannot collect a backlog")
+    if LocalFault.KILL_PRIMARY in fault_times_s and database_node_count != REPLICATED_NODE_COUNT:
+        raise CommandError(f"--kill-primary-at needs --database-nodes {REPLICATED_NODE_COUNT}")
 
 
 def _select_rates(rates: list[int] | None, collar_count: int, traffic: Traffic) -> list[float]:

@@ -23,6 +23,13 @@ _MACHINE_COLUMNS = (
 def print_report(report: BenchReport) -> None:
     for phase in report.phases:
         _print_phase(phase)
+    for disruption in report.disruptions:
+        print(
+            f"{disruption.operation.capitalize()}s were slow or failed from second {disruption.start_s} "
+            f"to {disruption.end_s}; {disruption.failure_count:,} failed."
+        )
+    if report.backlog_end_s is not None:
+        print(f"The last webhook of the backlog was sent by second {report.backlog_end_s}.")
     for status, count in sorted(report.failure_statuses.items()):
         print(f"{count:,} webhooks got {f'status {status}' if status else 'no response'}.")
     if report.group_member_count:
