@@ -4,7 +4,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from cuesta.node.membership.balancing import Load, apply_moves, place_ranches, select_moves
+from cuesta.node.membership.balancing import Load, apply_moves, place_ranches, select_moves, sum_loads
+from cuesta.node.membership.capacities import MIN_REPORT_COUNT, Capacities
 from cuesta.service.membership.peers import Peers
 from cuesta.service.membership.placement import Placement
 
@@ -62,6 +63,51 @@ def test_the_traffic_of_a_rollout_does_not_move_its_cells():
         if placement.cells[ranch_id].addresses[0] == ADDRESSES[0]:
             loads[ranch_id] = Load(5 * load.webhook_rate, load.collar_count, load.collar_count)
     assert select_moves(placement, loads, ADDRESSES[:3]) == []
+
+
+def run_coordinator(loads, costs, report_count, is_shedding=True):
+    """Return the final busy ratios and the moves. A node with cost 1 and a mean load is half busy."""
+    placement, _ = balance_placement(create_placement(loads, ADDRESSES), loads, ADDRESSES)
+    mean_rate = sum(load.webhook_rate for load in loads.values()) / len(ADDRESSES)
+    capacities, moves = Capacities(), []
+    for _ in range(report_count):
+        rates = {key: load.webhook_rate for key, load in sum_loads(placement, loads, ADDRESSES)[0].items()}
+        busy_ratios = {key: min(0.5 * costs.get(key, 1) * rates[key] / mean_rate, 1) for key in ADDRESSES}
+        capacities.record_reports(busy_ratios, rates)
+        shedding = capacities.saturated_addresses if is_shedding else ()
+        for _ in range(4):
+            moves += (batch := select_moves(placement, loads, ADDRESSES, capacities.by_address, shedding))
+            placement = Placement(1, apply_moves(placement.cells, batch, is_complete=True))
+    return busy_ratios, moves
+
+
+@pytest.mark.parametrize("pending_ratio", [0, 1])
+def test_a_slow_machine_loses_cells_until_it_keeps_up(pending_ratio):
+    slow_costs = dict.fromkeys(ADDRESSES[:2], 2.5)
+    loads = draw_loads(1, 600, pending_ratio)
+    busy_ratios, moves = run_coordinator(loads, slow_costs, report_count=15)
+    assert max(busy_ratios.values()) < 0.8
+    assert not slow_costs.keys() & {move.target for move in moves}
+    assert run_coordinator(loads, slow_costs, report_count=60)[1] == moves
+
+
+@pytest.mark.parametrize(
+    ("slow_count", "report_count", "is_shedding"),
+    [(2, MIN_REPORT_COUNT - 1, True), (len(ADDRESSES), 20, True), (2, 20, False)],
+    ids=["a short peak", "all nodes saturated", "a rollout without shedding"],
+)
+def test_busy_time_moves_no_cell_where_that_would_not_help(slow_count, report_count, is_shedding):
+    costs = dict.fromkeys(ADDRESSES[:slow_count], 2.5)
+    assert run_coordinator(draw_loads(1, 600, pending_ratio=1), costs, report_count, is_shedding)[1] == []
+
+
+def test_a_node_regains_its_capacity_once_it_is_idle():
+    capacities = Capacities()
+    rates = dict.fromkeys("abc", 100)
+    for busy_ratio, report_count, expected in [(1, 20, {"a": 0.85}), (0.6, 50, {"a": 0.85}), (0.2, 20, {})]:
+        for _ in range(report_count):
+            capacities.record_reports({"a": busy_ratio, "b": 0.3, "c": 0.3}, rates)
+        assert capacities.by_address == pytest.approx(expected)
 
 
 def test_a_failure_moves_only_the_ranches_of_that_node_to_their_standbys():

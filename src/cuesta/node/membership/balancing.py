@@ -11,7 +11,8 @@ LOAD_TOLERANCE = 0.1  # The busiest node and the least busy one may differ by th
 # The unit is webhooks per second. A smaller difference costs a node no noticeable time.
 MIN_LOAD_DIFFERENCE = 10.0
 # A new owner knows nothing of the fragments in flight. So a cell in which more than this share of the collars
-# is pending moves only to a node with less than `_UNDERFILLED_RATIO` of the mean number of collars.
+# is pending moves only to a node with less than `_UNDERFILLED_RATIO` of the mean number of collars, or from a
+# node that sheds webhooks for lack of capacity.
 _MAX_QUIET_PENDING_RATIO = 0.1
 _UNDERFILLED_RATIO = 0.9
 
@@ -73,13 +74,10 @@ def apply_moves(
     return {ranch_id: moved.get(cell.cell_id, cell) for ranch_id, cell in cells.items()}
 
 
-def select_moves(
+def sum_loads(
     placement: Placement, ranch_loads: Mapping[str, Load], live_addresses: Collection[str]
-) -> list[Move]:
-    """Return moves to the least busy nodes, with no node in two of them, or none if the load is balanced.
-
-    Every move reduces the variance of the nodes' loads, so moves end unless the loads change.
-    """
+) -> tuple[dict[str, Load], dict[str, defaultdict[str, Load]]]:
+    """Return the load of each node, and that of each of its cells."""
     node_loads = {address: Load() for address in sorted(live_addresses)}
     cell_loads: dict[str, defaultdict[str, Load]] = {address: defaultdict(Load) for address in node_loads}
     for ranch_id, load in ranch_loads.items():
@@ -87,7 +85,24 @@ def select_moves(
             owner = placement.find_owner(ranch_id, node_loads)
             node_loads[owner].add_load(load)
             cell_loads[owner][cell.cell_id].add_load(load)
-    rates = {address: load.webhook_rate for address, load in node_loads.items()}
+    return node_loads, cell_loads
+
+
+def select_moves(
+    placement: Placement,
+    ranch_loads: Mapping[str, Load],
+    live_addresses: Collection[str],
+    capacities: Mapping[str, float] | None = None,
+    shedding_addresses: Collection[str] = (),
+) -> list[Move]:
+    """Return moves to the least busy nodes, with no node in two of them, or none if the load is balanced.
+
+    A node's load counts relative to its entry in `capacities`, which defaults to 1. Every move reduces the
+    sum of the squared loads over the capacities, so moves end unless those change.
+    """
+    node_loads, cell_loads = sum_loads(placement, ranch_loads, live_addresses)
+    costs = {address: 1 / (capacities or {}).get(address, 1.0) for address in node_loads}
+    rates = {address: costs[address] * load.webhook_rate for address, load in node_loads.items()}
     mean_rate = sum(rates.values()) / len(rates)
     mean_collar_count = sum(load.collar_count for load in node_loads.values()) / len(node_loads)
     tolerance = max(LOAD_TOLERANCE * mean_rate, MIN_LOAD_DIFFERENCE)
@@ -96,11 +111,15 @@ def select_moves(
     # A further target is below the mean, because any other would later pass its new cell on.
     while addresses and (not moves or rates[addresses[0]] < mean_rate - tolerance / 2):
         target = addresses.pop(0)
-        is_underfilled = node_loads[target].collar_count < _UNDERFILLED_RATIO * mean_collar_count
+        is_underfilled = (
+            costs[target] * node_loads[target].collar_count < _UNDERFILLED_RATIO * mean_collar_count
+        )
         for source in reversed(addresses):
             difference = rates[source] - rates[target]
+            may_be_busy = is_underfilled or source in shedding_addresses
+            ideal_rate = difference / (costs[source] + costs[target])
             if difference > tolerance and (
-                cell_id := _select_cell(cell_loads[source], difference, is_underfilled)
+                cell_id := _select_cell(cell_loads[source], ideal_rate, may_be_busy)
             ):
                 moves.append(Move(cell_id, source, target))
                 addresses.remove(source)
@@ -110,14 +129,14 @@ def select_moves(
     return moves
 
 
-def _select_cell(cell_loads: Mapping[str, Load], difference: float, may_be_busy: bool) -> str | None:
-    """Return the cell whose move leaves the least of `difference`, if it removes at least a hundredth."""
+def _select_cell(cell_loads: Mapping[str, Load], ideal_rate: float, may_be_busy: bool) -> str | None:
+    """Return the cell that is closest to `ideal_rate`, if its move removes a hundredth of the difference."""
     remainder, cell_id = min(
         (
-            (abs(difference - 2 * load.webhook_rate), cell_id)
+            (abs(ideal_rate - load.webhook_rate), cell_id)
             for cell_id, load in cell_loads.items()
             if load.is_quiet or may_be_busy
         ),
-        default=(difference, None),
+        default=(ideal_rate, None),
     )
-    return cell_id if remainder < 0.99 * difference else None
+    return cell_id if remainder < 0.99 * ideal_rate else None

@@ -10,7 +10,8 @@ from contextlib import suppress
 import msgspec
 from msgspec import Struct
 
-from cuesta.node.membership.balancing import Load, Move, apply_moves, place_ranches, select_moves
+from cuesta.node.membership.balancing import Load, Move, apply_moves, place_ranches, select_moves, sum_loads
+from cuesta.node.membership.capacities import Capacities
 from cuesta.node.membership.ownership import Ownership
 from cuesta.node.ranches.registry import Ranches
 from cuesta.service.connections.outbound import CallError
@@ -43,6 +44,7 @@ class LoadReport(Struct, frozen=True):
     duration_s: float
     had_overload_or_pause: bool  # The counts then do not show the normal load.
     ranches: dict[str, RanchCounts]
+    busy_ratio: float = 0.0  # The share of the time for which the event loop ran or waited for a CPU.
 
 
 class Coordinator:
@@ -62,6 +64,9 @@ class Coordinator:
         self._cell_ids: dict[str, str] = {}
         self._link_revision: object = None  # The revision from which `_cell_ids` was computed.
         self._loads: dict[str, Load] = {}
+        self._capacities = Capacities()
+        self._shedding_addresses: set[str] = set()
+        self._reported_runnable_time_s = loop_monitor.runnable_time_s
         self._unconfirmed_reports: list[LoadReport] = []
         self._prepared_moves: list[Move] = []
         self._measured_addresses = {ownership.own_address}
@@ -101,7 +106,13 @@ class Coordinator:
                 )
             ranch.webhook_count = 0
         had_overload_or_pause = self._loop_monitor.disturbed_at >= previous_report_at
-        return LoadReport(self._reported_at - previous_report_at, had_overload_or_pause, counts)
+        duration_s = self._reported_at - previous_report_at
+        busy_s = self._loop_monitor.runnable_time_s - self._reported_runnable_time_s
+        self._reported_runnable_time_s = self._loop_monitor.runnable_time_s
+        # `busy_s` is NaN on a system that does not report it.
+        return LoadReport(
+            duration_s, had_overload_or_pause, counts, busy_s / duration_s if busy_s > 0 else 0.0
+        )
 
     async def update_placement(self) -> None:
         """A cell moves in two steps: its next owner first becomes its standby, and so loads it."""
@@ -125,9 +136,13 @@ class Coordinator:
         placement = self._peers.placement  # It precedes the list of ranches, so a missing one is deleted.
         cells = apply_moves(await self._place_ranches(placement), completed, is_complete=True)
         moves = []
-        # A node that has never reported would seem idle.
-        if now > self._frozen_until and live_addresses <= self._measured_addresses:
-            moves = select_moves(Placement(cells=cells), self._loads, live_addresses)
+        # A node that has never reported would seem idle, and a move makes the database read its cell twice.
+        is_measured = live_addresses <= self._measured_addresses
+        if now > self._frozen_until and is_measured and not self._database.is_throttled:
+            capacities = self._capacities.by_address
+            moves = select_moves(
+                Placement(cells=cells), self._loads, live_addresses, capacities, self._shedding_addresses
+            )
         if await self._write_cells(placement, apply_moves(cells, moves, is_complete=False)):
             self._prepared_moves = moves
             for move in completed:
@@ -154,11 +169,25 @@ class Coordinator:
         self._peers.adopt_placement(Placement(version, cells))
         return True
 
+    def _update_capacities(self, reports: dict[str, LoadReport]) -> None:
+        node_loads, _ = sum_loads(self._peers.placement, self._loads, self._live_addresses)
+        reports = {address: reports[address] for address in reports.keys() & node_loads.keys()}
+        self._capacities.record_reports(
+            {address: report.busy_ratio for address, report in reports.items()},
+            {address: load.webhook_rate for address, load in node_loads.items()},
+        )
+        self._shedding_addresses = {
+            address
+            for address in self._capacities.saturated_addresses
+            if reports[address].had_overload_or_pause
+        }
+
     async def _measure_loads(self) -> None:
         """An overload is detected with a delay, so a report counts once the next is normal too."""
         replies = await self._peers.call_reachable(LOAD_PROCEDURE, None, LoadReport, SILENCE_TIMEOUT_S)
         self._measured_addresses |= replies.keys()
-        reports = [self.build_load_report(), *replies.values()]
+        replies[self._ownership.own_address] = self.build_load_report()
+        reports = list(replies.values())
         for report in reports:
             for ranch_id, counts in report.ranches.items():
                 load = self._loads.setdefault(ranch_id, Load())
@@ -166,6 +195,7 @@ class Coordinator:
                 load.webhook_rate = max(0.0, load.webhook_rate + added_rate)
                 load.collar_count = counts.collar_count
                 load.pending_count = counts.pending_count
+        self._update_capacities(replies)
         if any(report.had_overload_or_pause for report in reports):
             self._unconfirmed_reports = []
             return

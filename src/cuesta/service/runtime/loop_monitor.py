@@ -54,7 +54,7 @@ class LoopMonitor:
         self._on_pause = on_pause
         self._ticked_at = time.monotonic()
         self._pause = NO_PAUSE
-        self._runnable_time_s = _read_runnable_time_s()  # This is the value at the latest tick.
+        self.runnable_time_s = _read_runnable_time_s()  # This is the value at the latest tick.
 
     @property
     def is_busy(self) -> bool:
@@ -71,7 +71,7 @@ class LoopMonitor:
         if self.is_overloaded:
             self.disturbed_at = self.overloaded_at = now
         self._ticked_at = now
-        self._runnable_time_s = _read_runnable_time_s()
+        self.runnable_time_s = _read_runnable_time_s()
 
     def get_latest_pause(self) -> Pause:
         self.detect_pause(time.monotonic())
@@ -86,7 +86,7 @@ class LoopMonitor:
         """Call before using ranch state: a resumed process can read requests before its timers run."""
         if (pause_s := now - self._ticked_at) > _MIN_PAUSE_S:
             logger.warning("node_resumed", pause_s=round(pause_s, 3))
-            was_busy = _read_runnable_time_s() - self._runnable_time_s > pause_s / 2
+            was_busy = _read_runnable_time_s() - self.runnable_time_s > pause_s / 2
             # A write can still be in progress from before the previous pause.
             follows_pause = (
                 self._pause.is_certain and self._ticked_at - self._pause.ended_at < _MAX_BUSY_STALL_S
