@@ -64,7 +64,7 @@ def main():
         [UPLINK_RATE_PER_NODE * arguments.nodes] * len(edit_rates), arguments.duration, edit_rates
     )
     setup = LocalSetup(arguments.nodes, 3, 2, None, True, partial(confine_primary, arguments.store_cores))
-    options = BenchOptions(COLLARS_PER_NODE * arguments.nodes, 1, load, Traffic(), setup)
+    options = BenchOptions(COLLARS_PER_NODE * arguments.nodes, 1, load, Traffic(), setup, warms_up=True)
     report = uvloop.run(run_bench(options, lambda description, elapsed_s: None))
     for phase, edit_rate in zip(report.phases, edit_rates, strict=True):
         print_phase(phase, edit_rate)

@@ -2,6 +2,7 @@
 
 import math
 import os
+import time
 from pathlib import Path
 from typing import Annotated
 
@@ -21,7 +22,7 @@ from cuesta.bench.report import BenchReport
 from cuesta.bench.run import BenchOptions, run_bench
 from cuesta.bench.setups import LocalFault, LocalSetup, RemoteSetup
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
-from cuesta.cli.common.output import JsonOption, create_progress, print_json, print_warning
+from cuesta.cli.common.output import JsonOption, create_progress, print_json, print_warning, stderr
 from cuesta.cli.operations.cluster import load_spec
 from cuesta.cli.simulation.bench_hosts import parse_spec_setup, parse_url_setup
 from cuesta.cli.simulation.bench_report import print_report
@@ -278,6 +279,8 @@ def _run_with_progress(options: BenchOptions) -> BenchReport:
         task = progress.add_task("", total=options.load.duration_s)
 
         def show_progress(description: str, elapsed_s: int) -> None:
+            if description != progress.tasks[0].description and not stderr.is_terminal:
+                stderr.print(f"{time.strftime('%X')} {description}")  # A script can time a fault by this.
             progress.update(task, description=description, completed=elapsed_s)
 
         try:
