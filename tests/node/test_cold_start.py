@@ -1,4 +1,5 @@
 import time
+from math import inf
 
 import pytest
 
@@ -34,3 +35,7 @@ def test_the_wait_ends(monkeypatch, collar_count, elapsed_s):
     monkeypatch.setattr(time, "monotonic", lambda: now + elapsed_s)
     cold_start.update_awaited([])
     assert not cold_start.awaited_addresses
+
+
+def test_only_a_cold_start_opens_the_port_before_all_standby_copies_are_loaded():
+    assert start_node([], ["b"]).standby_load_time_s < start_node(["b"], ["b"]).standby_load_time_s == inf

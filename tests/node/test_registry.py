@@ -1,3 +1,4 @@
+import asyncio
 from unittest.mock import AsyncMock, Mock
 
 from cuesta.node.membership.ownership import Ownership
@@ -55,3 +56,21 @@ async def test_a_poll_reads_only_the_held_ranches_and_those_whose_uplinks_a_peer
     ranches.activate("forwarded")
     await ranches.poll_store()
     list_revisions.assert_awaited_once_with(None, ["owned", "standby", "forwarded"])
+
+
+async def test_the_load_of_an_edit_passes_the_complete_loads_of_a_takeover(monkeypatch):
+    loaded_ids = []
+
+    async def load_ranch(database, ranch_id, *_):
+        loaded_ids.append(ranch_id)
+        await asyncio.sleep(0)
+        return RanchChanges(1, True, [], [], RanchGroups((), 0))
+
+    monkeypatch.setattr("cuesta.node.ranches.registry.load_ranch", load_ranch)
+    ranches = Ranches(
+        Mock(delivery=DeliverySettings()), None, Ownership("a"), BackgroundTasks(), Mock(), Mock()
+    )
+    await ranches.start_load(ranches.activate("edited"))
+    ranch_ids = [*map(str, range(10)), "edited"]
+    await asyncio.wait([ranches.start_load(ranches.activate(ranch_id)) for ranch_id in ranch_ids])
+    assert loaded_ids[:4] == ["edited", "0", "1", "edited"]

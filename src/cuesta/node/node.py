@@ -348,11 +348,11 @@ class Node:
         self._cold_start.begin(placed - {self.settings.node_address}, self.peers.get_live_addresses())
         self.update_owners()
         self._ownership.add_ranches(await list_ranch_ids(self.database))
-        await self.ranches.poll_store()
+        await self.ranches.poll_store(self._cold_start.standby_load_time_s)
         await self._exchange_registrations()
         self._cold_start.finish_loading(self.peers.connections, self.ranches.owned_counts[1])
         self.update_owners()
-        await self.ranches.poll_store()
+        await self.ranches.poll_store(self._cold_start.standby_load_time_s)
 
     async def join_cluster(self) -> None:
         """Call once the port is open."""
@@ -462,7 +462,7 @@ class Node:
         return [ranch_id for ranch_ids in replies.values() for ranch_id in ranch_ids]
 
     async def _poll_store(self) -> None:
-        await self.ranches.poll_store(STANDBY_LOAD_TIME_S)
+        await self.ranches.poll_store(0.0 if self.database.is_throttled else STANDBY_LOAD_TIME_S)
         statuses = self.peers.get_statuses().values()
         if not self.ranches.is_store_available and statuses and not any(statuses):
             self.ranches.invalidate_all()  # Nothing answers, so this node is probably the partitioned one.

@@ -7,6 +7,8 @@ from math import inf
 # A node waits this long for each collar of its own, which is a few times what loading one takes.
 WAIT_PER_COLLAR_S = 2e-4
 MAX_WAIT_S = 30.0
+# While no node serves, webhooks are lost. So further standby copies are loaded after the port has opened.
+STANDBY_LOAD_TIME_S = 1.0
 
 
 class ColdStart:
@@ -14,11 +16,13 @@ class ColdStart:
 
     def __init__(self) -> None:
         self.awaited_addresses: set[str] = set()
+        self.standby_load_time_s = inf  # Beside live nodes, the next one can stop as soon as this one serves.
         self._deadline = inf
 
     def begin(self, peer_addresses: Collection[str], live_addresses: Collection[str]) -> None:
         """Call before loading. Beside a live node, the ranches of absent ones are taken over already."""
         self.awaited_addresses = set() if live_addresses else set(peer_addresses)
+        self.standby_load_time_s = inf if live_addresses else STANDBY_LOAD_TIME_S
         self._deadline = inf
 
     def finish_loading(self, registered_addresses: Collection[str], owned_collar_count: int) -> None:

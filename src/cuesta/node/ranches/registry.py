@@ -28,7 +28,7 @@ from cuesta.node.commits.contact_backlog import ContactBacklog
 from cuesta.node.commits.position_buffer import PositionBuffer
 from cuesta.node.membership.ownership import Ownership
 from cuesta.node.networks.table import NetworkTable
-from cuesta.node.runtime.ranch_slots import RanchSlots
+from cuesta.node.runtime.ranch_slots import SHARED_SLOT_COUNT, RanchSlots
 from cuesta.protocol.records import CollarRecord, Contact
 from cuesta.reconciler.airtime.gateways import GatewayTable, RanchGateways
 from cuesta.reconciler.ranch import RanchReconciler
@@ -289,7 +289,7 @@ class Ranches:
             ranch.set_active(False)
 
     async def poll_store(self, standby_load_time_s: float = inf) -> None:
-        """Load, one at a time, each held ranch that is behind the database, and release the other ranches.
+        """Load each held ranch that is behind the database, and release the other ranches.
 
         After `standby_load_time_s`, the complete loads of standby copies are left for the next call.
         """
@@ -311,6 +311,7 @@ class Ranches:
             if (ranch := self._ranches.get(ranch_id)) and ranch.revision != revisions.get(ranch_id):
                 self.start_load(ranch)
         standby_deadline = time.monotonic() + standby_load_time_s
+        loads: set[asyncio.Task[None]] = set()
         for ranch_id in held_ids:
             if not self.is_store_available or not self._ownership.is_held(ranch_id):
                 continue
@@ -321,7 +322,11 @@ class Ranches:
             if ranch.is_stale or ranch.revision != revisions.get(ranch_id):
                 load = ranch.load_task or self.start_load(ranch)
                 if ranch_id not in self._load_slots.failing_ranch_ids:
-                    await asyncio.wait([load])
+                    loads.add(load)
+                if len(loads) == SHARED_SLOT_COUNT:  # One computes while the other waits for the database.
+                    _, loads = await asyncio.wait(loads, return_when=asyncio.FIRST_COMPLETED)
+        if loads:
+            await asyncio.wait(loads)
         owned = self.list_owned()
         self.owned_counts = len(owned), sum(ranch.reconciler.collar_count for ranch in owned)
 
@@ -394,7 +399,7 @@ class Ranches:
         has_failed = ranch.ranch_id in self._load_slots.failing_ranch_ids
         try:
             while ranch.is_load_requested:
-                async with self._load_slots.acquire(ranch.ranch_id):
+                async with self._load_slots.acquire(ranch.ranch_id, is_bulk=ranch.needs_complete_load):
                     ranch.is_load_requested = False
                     await self._load_changes(ranch)
         except StoreUnavailableError as error:

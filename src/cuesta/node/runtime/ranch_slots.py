@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, nullcontext
 
 SHARED_SLOT_COUNT = 2  # With two slots, one slow ranch does not block the others before it has failed.
 
@@ -13,11 +13,17 @@ class RanchSlots:
     def __init__(self) -> None:
         self.failing_ranch_ids: set[str] = set()
         self._shared_slots = asyncio.Semaphore(SHARED_SLOT_COUNT)
+        self._bulk_turns = asyncio.Semaphore(SHARED_SLOT_COUNT)
         self._retry_slot = asyncio.Semaphore(1)
 
     @asynccontextmanager
-    async def acquire(self, ranch_id: str) -> AsyncIterator[None]:
-        async with self._retry_slot if ranch_id in self.failing_ranch_ids else self._shared_slots:
+    async def acquire(self, ranch_id: str, is_bulk: bool = False) -> AsyncIterator[None]:
+        """Bulk runs wait in a queue of their own first, so that any other run gets the next free slot."""
+        is_failing = ranch_id in self.failing_ranch_ids
+        async with (
+            self._bulk_turns if is_bulk and not is_failing else nullcontext(),
+            self._retry_slot if is_failing else self._shared_slots,
+        ):
             try:
                 yield
             except Exception:
