@@ -31,7 +31,7 @@ class Backlog:
                 samples.record_failure(sent_at)
 
         await asyncio.sleep(start_time - time.monotonic())
-        while self.webhooks and (now := time.monotonic()) < end_time:
+        while self.webhooks and (now := max(time.monotonic(), start_time)) < end_time:
             for _ in range(min(len(self.webhooks), self._concurrency - self.pool.unanswered_count)):
                 self.pool.post(*self.webhooks.popleft(), now, record_response)
             await asyncio.sleep(_POLL_INTERVAL_S)
