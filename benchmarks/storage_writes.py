@@ -15,7 +15,7 @@ from cuesta.protocol.records import ClaimResult
 from cuesta.storage.connection.database import Database
 from cuesta.storage.contacts.contacts import write_contacts
 from cuesta.storage.delivery.changes import list_revisions
-from cuesta.storage.delivery.rollouts import check_rollouts, list_ranches_to_check
+from cuesta.storage.delivery.rollouts import check_rollouts, poll_check_times
 from cuesta.storage.maintenance.upgrade import migrate
 from tests.support.storage import START, RanchDriver, build_claim, build_contact
 
@@ -64,8 +64,10 @@ async def run_benchmark(database, collar_count):
         await measure_rollout(ranch)
     for name in ["check new rollouts", *["check unchanged rollouts"] * 20]:
         with measure_time(name):
-            for ranch_id in await list_ranches_to_check(database, {ranch.id: START for ranch in ranches}):
-                await check_rollouts(database, ranch_id, START)
+            check_times = await poll_check_times(database, {ranch.id: START for ranch in ranches})
+            for ranch_id, check_at in check_times.items():
+                if check_at <= START:
+                    await check_rollouts(database, ranch_id, START)
         with measure_time("list revisions"):
             await list_revisions(database, [ranch.id for ranch in ranches])
         with measure_time("empty read with barrier"):

@@ -35,7 +35,7 @@ class Timeline:
             await announce_silence(ranch.database, {ranch.id: now})
             for dev_eui in dev_euis:
                 await ranch.report_contact(dev_eui, age_s=self._age_s, gateway_id=ranch.id, **fields)
-            await announce_conditions(ranch.database, ranch.id, now)
+            await announce_conditions(ranch.database, {ranch.id: now}, {ranch.id: None})
         events = (await collect_items(ranch.client.list_events()))[self._event_count :]
         self._event_count += len(events)
         return [(event.type, event.dev_eui) for event in events]

@@ -16,7 +16,7 @@ async def test_small_reports_delay_the_event_by_at_most_three_reports(server):
         ranch, collar = herd.ranch, herd.collars[0]
         for _ in range(ENTRY_TIMEOUT_S // REPORT_INTERVAL_S + 4):
             await herd.send_uplink(collar, after_s=REPORT_INTERVAL_S)
-            await announce_conditions(ranch.database, ranch.id, ranch.now)
+            await announce_conditions(ranch.database, {ranch.id: ranch.now}, {ranch.id: None})
         events = (await herd.farmer.get("/events", limit=1000))["items"]
         assert [each["dev_eui"] for each in events if each["type"] == "animal_not_entered"] == [
             collar.dev_eui

@@ -6,7 +6,7 @@ from cuesta.protocol.report import HandoverState
 from cuesta.schema.collars import CollarRegistration, CollarTransfer
 from cuesta.storage.delivery.changes import load_ranch
 from cuesta.storage.maintenance.retention import prune_history
-from cuesta.storage.notifications.off_plan_collars import announce_off_plan_collars
+from cuesta.storage.notifications.off_plan_collars import announce_off_plan_collars, poll_lagging_collars
 from tests.support.api import FLEET_KEY, HERD_ID
 from tests.support.risks import deliver_plan, list_codes, list_marks, save_plan, save_road
 from tests.support.shapes import make_polygon, make_rectangle
@@ -26,7 +26,9 @@ async def count_announced_collars(farmer):
     """Run the periodic check twice, and return the `collar_count` of each event `collars_off_plan`."""
     ranch = farmer.ranch
     for _ in range(2):
-        await announce_off_plan_collars(ranch.database, ranch.id, ranch.now)
+        lagging = await poll_lagging_collars(ranch.database, {ranch.id: ranch.now}, {ranch.id: None})
+        for herd_ids in lagging.values():
+            await announce_off_plan_collars(ranch.database, ranch.id, herd_ids, ranch.now)
     events = (await farmer.get("/events"))["items"]
     return [event["details"]["collar_count"] for event in events if event["type"] == "collars_off_plan"]
 

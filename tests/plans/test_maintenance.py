@@ -6,7 +6,6 @@ import pytest
 
 from cuesta.storage.backups.backup import restore_backup, write_backup
 from cuesta.storage.delivery.changes import load_ranch
-from cuesta.storage.delivery.rollouts import list_ranches_to_check
 from cuesta.storage.maintenance.retention import prune_history
 from tests.support.api import HERD_ID, allocate_dev_euis
 from tests.support.plans import DAY_S
@@ -92,8 +91,7 @@ async def test_a_restored_herd_is_ready_only_after_its_collars_have_reported(far
     ranch = farmer.ranch
 
     async def get_readiness():
-        if await list_ranches_to_check(ranch.database, {ranch.id: ranch.now}):
-            await ranch.check_rollouts()
+        await ranch.check_rollouts()
         event_types = [event["type"] for event in (await farmer.get("/events"))["items"]]
         herd = await farmer.get_herd()
         return herd["readiness"], herd["ready_count"], event_types.count("herd_ready")

@@ -1,9 +1,11 @@
 """Whether the gate may be opened, also with wrong clocks."""
 
+from math import inf
+
 import pytest
 
 from cuesta.protocol.report import Containment
-from cuesta.storage.delivery.rollouts import list_ranches_to_check
+from cuesta.storage.delivery.rollouts import poll_check_times
 from tests.support.plans import DAY_S
 
 
@@ -167,8 +169,9 @@ async def test_a_herd_becomes_ready_while_its_edit_awaits_a_collar_of_another_he
     await farmer.ranch.check_rollouts()
     await farmer.deliver(silent=[collars[silent_index]])
     ranch = farmer.ranch
-    for expected in ([ranch.id], []):
-        assert await list_ranches_to_check(ranch.database, {ranch.id: ranch.now}) == expected
+    for expected in (True, False):
+        check_times = await poll_check_times(ranch.database, {ranch.id: ranch.now})
+        assert (check_times.get(ranch.id, inf) <= ranch.now) == expected
         await ranch.check_rollouts()
     events = (await farmer.get("/events"))["items"]
     assert [event["details"]["paddock_name"] for event in events if event["type"] == "herd_ready"] == [

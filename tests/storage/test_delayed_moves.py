@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from cuesta.storage.contacts.contacts import write_contacts
-from cuesta.storage.cooperative.health import check_health
+from cuesta.storage.cooperative.health import check_delays, poll_health
 from cuesta.storage.gateways.links import GatewayContact, write_gateway_contacts
 from cuesta.storage.operations.editing import release_ranch
 from cuesta.storage.operations.reverting import undo_release
@@ -23,8 +23,13 @@ async def silence_gateway(ranch, dev_eui):
 
 async def count_delayed_herds(ranch, completion_time=None):
     """Run the check concurrently, as two owners of the ranch would."""
-    checks = [check_health(ranch.database, ranch.id, ranch.now, lambda _: completion_time) for _ in range(2)]
-    [herd_count] = {health.delayed_herd_count for health in await asyncio.gather(*checks)}
+    [health] = (await poll_health(ranch.database, {ranch.id: ranch.now}, {ranch.id: []})).values()
+    edit_ids = health.list_suspect_edits(ranch.now, lambda _: completion_time)
+    checks = [
+        check_delays(ranch.database, ranch.id, edit_ids, ranch.now, lambda _: completion_time)
+        for _ in range(2)
+    ]
+    [herd_count] = {delays.delayed_herd_count for delays in await asyncio.gather(*checks)}
     return herd_count
 
 

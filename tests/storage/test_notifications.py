@@ -44,7 +44,7 @@ async def test_collar_heard_shortly_before_its_gateway_failed_is_not_reported_as
     await write_gateway_contact(ranch, START + 250)
     for now in range(START, START + HOUR, 120):
         await announce_silence(database, {ranch.id: now})
-        await announce_conditions(database, ranch.id, now)
+        await announce_conditions(database, {ranch.id: now}, {ranch.id: None})
     assert await ranch.list_events() == [("gateway_silent", None, None)]
 
 

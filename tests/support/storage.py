@@ -1,6 +1,7 @@
 """Drives one ranch through the storage layer, in the roles of farmer and collar."""
 
 import asyncio
+from math import inf
 
 from msgspec import structs
 
@@ -14,7 +15,7 @@ from cuesta.protocol.tags import ReceiptKind, compute_receipt_tag
 from cuesta.storage.collars.collar_states import fetch_collar, list_collars
 from cuesta.storage.delivery.changes import load_ranch
 from cuesta.storage.delivery.claims import record_claims
-from cuesta.storage.delivery.rollouts import check_rollouts, list_ranches_to_check
+from cuesta.storage.delivery.rollouts import check_rollouts, poll_check_times
 from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.operations.editing import Target, save_edit
 from cuesta.storage.operations.submissions import Submission, begin_submission, find_outcome
@@ -110,8 +111,8 @@ class RanchDriver:
             return await function(ranch, *arguments, **keywords)
 
     async def check_rollouts(self):
-        for ranch_id in await list_ranches_to_check(self.database, {self.id: self.now}):
-            await check_rollouts(self.database, ranch_id, self.now)
+        if (await poll_check_times(self.database, {self.id: self.now})).get(self.id, inf) <= self.now:
+            await check_rollouts(self.database, self.id, self.now)
 
     async def save(self, target, fence, *, submission=FARMER, activate_at=None, urgent=False, **options):
         """Save an edit for `target`: a herd id or a list of DevEUIs."""

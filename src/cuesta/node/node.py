@@ -12,7 +12,9 @@ from contextlib import suppress
 from cuesta.api.load_balancers import STAMP_PROCEDURE, LoadBalancers, Stamp
 from cuesta.domain.clock import Clock
 from cuesta.integrations.dialect import Dialect
-from cuesta.node.commits import contact_writes, periodic_writes, track_writes
+from cuesta.node.checks import rollouts, screening
+from cuesta.node.checks.conditions import ConditionChecks
+from cuesta.node.commits import contact_writes, track_writes
 from cuesta.node.commits.first_contacts import FirstContacts
 from cuesta.node.commits.late_reports import LateReports
 from cuesta.node.commits.receipts import Receipts
@@ -30,7 +32,7 @@ from cuesta.node.membership.ownership import Ownership
 from cuesta.node.networks.table import NetworkTable
 from cuesta.node.observability.gauges import StateCollector, WebhookCollector
 from cuesta.node.observability.metrics import Metrics
-from cuesta.node.observability.ranch_health import HEALTH_INTERVAL_S, RanchHealthMonitor
+from cuesta.node.observability.ranch_health import RanchHealthMonitor
 from cuesta.node.ranches import clock_corrections
 from cuesta.node.ranches.escapes import ESCAPE_POLL_INTERVAL_S, poll_escapes
 from cuesta.node.ranches.foreign_versions import FOREIGN_VERSION_INTERVAL_S, check_foreign_versions
@@ -140,7 +142,8 @@ class Node:
         self.get_latest_pause = self._loop_monitor.get_latest_pause
         self.live_view = OwnerView(ownership, ranches, peers, self.get_status, self._loop_monitor, clock)
         self._coordinator = coordinator.Coordinator(database, ownership, ranches, peers, self._loop_monitor)
-        self._writes = periodic_writes.PeriodicWrites(
+        self._rollout_checks = rollouts.RolloutChecks(database.background, ranches, tasks, self.clock)
+        self._condition_checks = ConditionChecks(
             database.background, ranches, tasks, self._loop_monitor, self.clock
         )
         self._clock_corrections = clock_corrections.ClockCorrections(database, ranches, clock, self.clock)
@@ -157,6 +160,7 @@ class Node:
             metrics,
             settings.batch_interval_s,
             self._contact_writes,
+            self._rollout_checks.request_poll,
         )
         self._leases = leases.AirtimeLeases(database.urgent, ranches, ownership, tasks, self.clock)
         self._followed_logs = FollowedLogs(ranches, self.network_server, tasks, self.clock)
@@ -203,7 +207,7 @@ class Node:
         database.add_change_listener(self.announce_change)
         networks.listeners.append(self._announce_networks)
         self._add_procedures()
-        self._health_monitor = RanchHealthMonitor(database.background, ranches, self.clock)
+        self._health_monitor = RanchHealthMonitor(database.background, ranches, tasks, self.clock)
         metrics.registry.register(self._health_monitor)
         metrics.registry.register(WebhookCollector(outcomes, self.connections))
         metrics.registry.register(
@@ -377,9 +381,9 @@ class Node:
             (self._contact_writes.retain_contacts, contact_writes.WRITE_INTERVAL_S),
             (self._track_writes.write_positions, track_writes.WRITE_INTERVAL_S),
             (self._track_writes.pack_due_ranches, track_writes.PACKING_INTERVAL_S),
-            (self._writes.write_rollout_events, periodic_writes.ROLLOUT_INTERVAL_S),
-            (self._writes.write_condition_events, periodic_writes.CONDITION_INTERVAL_S),
-            (self._health_monitor.check_next_ranch, HEALTH_INTERVAL_S),
+            (self._rollout_checks.poll_due_ranches, rollouts.INTERVAL_S),
+            (self._condition_checks.check_conditions, screening.STEP_INTERVAL_S),
+            (self._health_monitor.measure_health, screening.STEP_INTERVAL_S),
             (self._leases.report_airtime, leases.REPORT_INTERVAL_S),
             (self._counter_reads.read_overdue_devices, OVERDUE_READ_INTERVAL_S),
             (self._look_up_senders, senders.LOOKUP_INTERVAL_S),
@@ -516,6 +520,7 @@ class Node:
     def _handle_ranch_change(self, ranch: LoadedRanch) -> None:
         self.queue_writers.start_removals(ranch)
         self._group_runner.start_timer(ranch)
+        self._rollout_checks.request_poll(ranch.ranch_id)
 
     async def _poll_escapes(self) -> None:
         await poll_escapes(self.database, self.ranches, self.clock)

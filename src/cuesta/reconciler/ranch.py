@@ -7,6 +7,7 @@ latest can only yield receipt claims, an escape and a proved storage loss, which
 """
 
 from collections.abc import Callable, Sequence
+from itertools import islice
 from math import inf
 
 from msgspec import Struct, structs
@@ -51,6 +52,8 @@ from cuesta.reconciler.trace import DeliveryTrace, UplinkLog, build_trace
 from cuesta.reconciler.transfers.delivery import Delivery
 from cuesta.reports.trackers import load_tracker, read_uplink
 from cuesta.reports.tracking import Novelty, Reading
+
+_HERD_SEARCH_LIMIT = 50  # A release gives one version to every herd of a ranch.
 
 
 class Commands(Struct, frozen=True, gc=False):
@@ -118,6 +121,18 @@ class RanchReconciler:
 
     def has_collar(self, dev_eui: str) -> bool:
         return dev_eui in self._collars
+
+    def list_collars(self) -> list[CollarState]:
+        return list(self._collars.values())
+
+    def is_awaited_in_herd(self, dev_eui: str, version: int) -> bool:
+        """Return True only if a collar in the herd of `dev_eui` has yet to confirm `version`."""
+        collar = self._collars.get(dev_eui)
+        deliveries = self._dispatcher.backlog.by_version.get(version, {}).values()
+        return collar is not None and any(
+            record.herd_id == collar.record.herd_id and record.confirmed_version < version
+            for record in (delivery.collar.record for delivery in islice(deliveries, _HERD_SEARCH_LIMIT))
+        )
 
     def is_pending(self, dev_eui: str) -> bool:
         """Return whether the collar has fragments to receive."""

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from msgspec import structs
@@ -41,7 +41,10 @@ class Receipts:
         metrics: Metrics,
         batch_interval_s: float,
         contact_writes: ContactWrites | None = None,
+        handle_herd_progress: Callable[[str], None] = lambda _: None,
     ) -> None:
+        """`handle_herd_progress` gets the ranch id after a receipt that can have been a herd's last."""
+        self._handle_herd_progress = handle_herd_progress
         self._database = database
         self._fleet_key = fleet_key
         self._contact_writes = contact_writes
@@ -129,6 +132,9 @@ class Receipts:
                 self._refusal_warning.log(
                     ranch_id=ranch.ranch_id, dev_eui=claim.dev_eui, version=claim.version, reason=result.value
                 )
+        for ranch, claim in batch:
+            if not ranch.reconciler.is_awaited_in_herd(claim.dev_eui, claim.version):
+                self._handle_herd_progress(ranch.ranch_id)
         return results
 
     async def _verify_in_database(self, claims: list[ReceiptClaim]) -> list[ClaimResult]:

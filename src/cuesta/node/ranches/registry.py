@@ -170,6 +170,9 @@ class Ranches:
     def list_owned(self) -> list[LoadedRanch]:
         return [ranch for ranch in self._ranches.values() if self._ownership.is_owned(ranch.ranch_id)]
 
+    def is_owned(self, ranch_id: str) -> bool:
+        return self._ownership.is_owned(ranch_id)
+
     def list_watermarks(self) -> list[Watermark]:
         """The result is valid once the present urgent contacts are written."""
         return [

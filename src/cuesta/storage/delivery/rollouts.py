@@ -1,8 +1,7 @@
 """Detects completed edits, overdue collars and ready herds, and appends their events exactly once.
 
 A rollout is open from when its edit becomes due until each of its collars has confirmed the edit or no longer
-needs it. It remembers one unconfirmed collar, and looks for another only when that one has changed, so a
-check costs one row lookup per open rollout.
+needs it. A poll stops at the first collar that still lacks it, so a rollout is read whole only when it ends.
 """
 
 from bisect import bisect_right
@@ -18,7 +17,7 @@ from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database, set_pla
 from cuesta.storage.errors import PreemptedError
 from cuesta.storage.operations.repairs import find_slow_clocks, record_wrong_clocks
 from cuesta.storage.progress.edit_progress import fetch_assignment_groups
-from cuesta.storage.progress.ready_herds import MAY_BE_READY, find_ready_herds
+from cuesta.storage.progress.ready_herds import HAS_AWAITED_CHANGE, IS_CONFIRMED, find_ready_herds
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 from cuesta.storage.ranches.transactions import RanchSnapshot, lock_ranch
 
@@ -26,44 +25,58 @@ from cuesta.storage.ranches.transactions import RanchSnapshot, lock_ranch
 BATCH_SIZE = 50
 BATCH_COLLAR_COUNT = 1000
 RECHECK_INTERVAL_S = 300  # While a collar lacks a scheduled version, in case its clock is slow.
+_REPORT_POLL_INTERVAL_S = 0.001  # No revision shows a report, so a herd that awaits one is in every poll.
 
-# `recheck_at` is NULL until the first check after a version has become due.
-_NEEDS_CHECK = """
-    recheck_at IS NULL OR least(r.due_at, recheck_at) <= now OR (
-        SELECT revision = awaited_revision AND confirmed_version < awaited_version
-        FROM collars WHERE dev_eui = awaited_dev_eui
-    ) IS NOT TRUE
-"""
-
+# These expressions need a row `r` of `rollouts`. OFFSET 0 keeps each lookup an index scan.
 # An immediate edit has a scheduled version too, if a collar returns to it at the end of a pen.
+_IS_SCHEDULED = "EXISTS (SELECT FROM versions WHERE edit_id = r.edit_id AND activate_at IS NOT NULL OFFSET 0)"
+# As in `fetch_assignment_groups`, a collar awaits the edit's lowest version in the schedule of its cohort.
+_HAS_WAITING_COLLAR = """EXISTS (
+    SELECT FROM (
+        SELECT cohort_id, herd_key, min(version) AS version FROM versions v, LATERAL (
+            SELECT herd_key FROM cohorts WHERE cohort_id = v.cohort_id AND v.version = ANY (versions) OFFSET 0
+        ) AS cohort WHERE edit_id = r.edit_id GROUP BY 1, 2
+    ) AS live WHERE EXISTS (
+        SELECT FROM collars WHERE ranch_id = r.ranch_id
+            AND herd_id = (SELECT herd_id FROM herds WHERE herd_key = live.herd_key)
+            AND cohort_id = live.cohort_id AND confirmed_version <> live.version OFFSET 0
+    )
+)"""
+# `recheck_at` is NULL until the first check after a version has become due.
+_CHECK_TIME = f"""CASE
+    WHEN NOT {_HAS_WAITING_COLLAR} OR recheck_at IS NULL AND {_IS_SCHEDULED} THEN '-Infinity'
+    ELSE least(r.due_at, recheck_at)
+END"""
+
 _SELECT_ROLLOUTS = f"""
-    SELECT edit_id, due_at, EXISTS (
-        SELECT FROM versions v WHERE v.edit_id = r.edit_id AND v.activate_at IS NOT NULL OFFSET 0
-    ) AS is_scheduled, fence = '' AS is_removal, collar_count
-    FROM rollouts r JOIN edits USING (ranch_id, edit_id), CAST($2 AS float8) AS now
-    WHERE ranch_id = $1 AND edit_id <> ALL ($4) AND ({_NEEDS_CHECK}) ORDER BY due_at LIMIT $3
+    SELECT edit_id, due_at, {_IS_SCHEDULED} AS is_scheduled, fence = '' AS is_removal, collar_count
+    FROM rollouts r JOIN edits USING (ranch_id, edit_id)
+    WHERE ranch_id = $1 AND edit_id <> ALL ($4) AND {_CHECK_TIME} <= $2 ORDER BY due_at LIMIT $3
+"""
+_SELECT_CHECK_TIMES = f"""
+    SELECT ranch_id, least(
+        (SELECT next_due_at FROM ranches WHERE ranch_id = t.ranch_id),
+        (SELECT min({_CHECK_TIME}) FROM rollouts r WHERE ranch_id = t.ranch_id),
+        (
+            SELECT min(CASE WHEN {HAS_AWAITED_CHANGE} THEN now ELSE now + {_REPORT_POLL_INTERVAL_S} END)
+            FROM herds h WHERE ranch_id = t.ranch_id AND {IS_CONFIRMED}
+        )
+    ) FROM unnest($1::text[], $2::float8[]) AS t (ranch_id, now)
 """
 
 
-async def list_ranches_to_check(database: Database, times: Mapping[str, float]) -> list[str]:
-    """Select, from the present time of each ranch by id, the ranches for which `check_rollouts` has work."""
-    rows = await database.poll(
-        f"""
-        SELECT ranch_id FROM unnest($1::text[], $2::float8[]) AS t (ranch_id, now)
-        JOIN ranches USING (ranch_id)
-        WHERE next_due_at <= now
-            OR EXISTS (SELECT FROM herds h WHERE h.ranch_id = t.ranch_id AND {MAY_BE_READY})
-            OR EXISTS (SELECT FROM rollouts r WHERE r.ranch_id = t.ranch_id AND ({_NEEDS_CHECK}))
-        """,
-        list(times),
-        list(times.values()),
-    )
-    return [row["ranch_id"] for row in rows]
+async def poll_check_times(database: Database, times: Mapping[str, float]) -> dict[str, float]:
+    """Return when `check_rollouts` can have work, unless an operation or a receipt comes first.
+
+    `times` has the present time of each ranch, by id. The result omits the ranches that have no such time.
+    """
+    rows = await database.poll(_SELECT_CHECK_TIMES, list(times), list(times.values()), reuses_plans=True)
+    return {ranch_id: check_at for ranch_id, check_at in rows if check_at not in (None, inf)}
 
 
 async def check_rollouts(database: Database, ranch_id: str, now: float) -> None:
-    """Activate the ranch's due moves, and append its events. Its owner calls this every few seconds."""
-    checked_edit_ids: set[str] = set()  # A collar that is ahead of its due version keeps needing a check.
+    """Activate the ranch's due moves, and append its events."""
+    checked_edit_ids: set[str] = set()
     has_more = True
     with suppress(PreemptedError):
         while has_more:
@@ -102,6 +115,8 @@ async def _check_batch(database: Database, ranch_id: str, now: float, checked_ed
 
 
 async def _update_rollouts(ranch: RanchSnapshot, rows: Sequence[Record]) -> list[NewEvent]:
+    if not rows:
+        return []
     connection, ranch_id, now = ranch.connection, ranch.ranch_id, ranch.now
     groups = defaultdict(list)
     for group in await fetch_assignment_groups(ranch, [row["edit_id"] for row in rows], with_dev_euis=True):
@@ -121,18 +136,11 @@ async def _update_rollouts(ranch: RanchSnapshot, rows: Sequence[Record]) -> list
             dev_euis = sorted(dev_eui for group in waiting if group.is_due for dev_eui in group.dev_euis)
             details = {"is_removal": is_removal}
             events += [NewEvent(ranch_id, "collar_overdue", now, each, edit_id, details) for each in dev_euis]
-        awaited = max(waiting, key=lambda group: group.state == "unreachable")
         recheck_at = now + RECHECK_INTERVAL_S if is_scheduled else inf
-        updates.append(
-            (edit_id, None if is_overdue else due_at, recheck_at, awaited.dev_euis[0], awaited.version)
-        )
-    await connection.execute("DELETE FROM rollouts WHERE edit_id = ANY ($1)", closed_ids)
-    await connection.executemany(
-        """
-        UPDATE rollouts SET (due_at, recheck_at, awaited_dev_eui, awaited_version) = ($2, $3, $4, $5),
-            awaited_revision = (SELECT revision FROM collars WHERE dev_eui = $4)
-        WHERE edit_id = $1
-        """,
-        updates,
-    )
+        updates.append((edit_id, None if is_overdue else due_at, recheck_at))
+    if closed_ids:
+        await connection.execute("DELETE FROM rollouts WHERE edit_id = ANY ($1)", closed_ids)
+    if updates:
+        query = "UPDATE rollouts SET (due_at, recheck_at) = ($2, $3) WHERE edit_id = $1"
+        await connection.executemany(query, updates)
     return events

@@ -1,11 +1,14 @@
 """The event for lagging collars that are about to deviate from their plan. A herd gets one for each time."""
 
+from collections import defaultdict
+from collections.abc import Mapping
 from dataclasses import replace
 
 from cuesta.domain.state import PlanState
 from cuesta.domain.timelines import list_due_moves
 from cuesta.risk.deviations import find_imminent_deviations
 from cuesta.risk.fence_graphs import DELIVERY_TIME_S
+from cuesta.storage.collars.selections import Selections, build_collar_join, encode_selections
 from cuesta.storage.connection.database import Database
 from cuesta.storage.connection.threads import compute_in_transaction
 from cuesta.storage.plans.loading import load_plans
@@ -16,11 +19,12 @@ from cuesta.storage.risks.holdings import fetch_holdings
 
 LAG_TIMEOUT_S = 1800
 
-# A collar lags if it has made no progress with a change, or has lacked its due version, since $2.
-_SELECT_LAGGING_COLLARS = """
-    SELECT dev_eui, herd_id FROM collars c JOIN cohorts h USING (cohort_id)
-    WHERE c.ranch_id = $1 AND h.ranch_id = $1 AND (
-        queued_at < $2 OR greatest(confirmed_version, stored_version) < versions[1] AND start_times[1] < $2
+# A collar lags if it has made no progress with a change, or has lacked its due version, for `LAG_TIMEOUT_S`.
+_SELECT_LAGGING_COLLARS = f"""
+    SELECT c.ranch_id, dev_eui, herd_id FROM {build_collar_join()} WHERE (
+        SELECT queued_at < now - {LAG_TIMEOUT_S} OR greatest(confirmed_version, stored_version) < versions[1]
+            AND start_times[1] < now - {LAG_TIMEOUT_S}
+        FROM cohorts WHERE cohort_id = c.cohort_id
     ) AND EXISTS (SELECT FROM contacts WHERE dev_eui = c.dev_eui OFFSET 0)
 """
 _SELECT_ANNOUNCED = f"""
@@ -29,12 +33,27 @@ _SELECT_ANNOUNCED = f"""
 """
 
 
-async def announce_off_plan_collars(database: Database, ranch_id: str, now: float) -> None:
-    if not (rows := await database.poll(_SELECT_LAGGING_COLLARS, ranch_id, now - LAG_TIMEOUT_S)):
-        return
+async def poll_lagging_collars(
+    database: Database, times: Mapping[str, float], selections: Selections
+) -> dict[str, dict[str, str]]:
+    """Return the herd ids of the selected collars that lag, by ranch id and DevEUI."""
+    lagging: defaultdict[str, dict[str, str]] = defaultdict(dict)
+    if selections := {key: dev_euis for key, dev_euis in selections.items() if dev_euis != []}:
+        arguments = encode_selections(times, selections)
+        for ranch_id, dev_eui, herd_id in await database.poll(
+            _SELECT_LAGGING_COLLARS, *arguments, reuses_plans=True
+        ):
+            lagging[ranch_id][dev_eui] = herd_id
+    return lagging
+
+
+async def announce_off_plan_collars(
+    database: Database, ranch_id: str, herd_ids: Mapping[str, str], now: float
+) -> None:
+    """`herd_ids` is the ranch's entry in the result of `poll_lagging_collars`."""
     async with read_ranch(database, ranch_id, lambda: now) as ranch:
-        plans = await load_plans(ranch, {row["herd_id"] for row in rows}, with_collars=False)
-        holdings = await fetch_holdings(ranch, [row["dev_eui"] for row in rows])
+        plans = await load_plans(ranch, set(herd_ids.values()), with_collars=False)
+        holdings = await fetch_holdings(ranch, list(herd_ids))
         plans, circumstances = await load_assessment_inputs(ranch, _drop_distant_moves(plans), holdings)
         dev_euis = await compute_in_transaction(
             ranch.connection, find_imminent_deviations, plans, circumstances
