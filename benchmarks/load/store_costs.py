@@ -87,6 +87,7 @@ def main():
     parser.add_argument("--dialect", type=Dialect, default=Dialect.TTS)
     parser.add_argument("--collars", type=int, default=250_000)
     parser.add_argument("--rate", type=int, default=4500)
+    parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--cores", type=int, default=6)
     parser.add_argument("--duration", type=int, default=20, help="Of the warm-up, and of the measurement.")
     parser.add_argument("--statements", type=int, default=0, help="How many of the costliest to list.")
@@ -103,7 +104,7 @@ def main():
     use_checkout(arguments.checkout)
     duration_s = arguments.duration
     schedule = ((measure_costs, duration_s, duration_s),)
-    case = Case([arguments.rate] * 2, duration_s, schedule, arguments.collars, core_count=arguments.cores)
+    case = Case([arguments.rate] * 2, duration_s, schedule, arguments.collars, arguments.nodes, arguments.cores)
     report = run_case(case, arguments.dialect)
     for phase in report.phases:
         print_phase(phase, duration_s)
