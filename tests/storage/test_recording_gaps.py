@@ -8,7 +8,12 @@ import pytest
 from cuesta.protocol.report import Containment
 from cuesta.storage.contacts.contacts import write_contacts
 from cuesta.storage.escapes.incidents import fetch_incidents
-from cuesta.storage.escapes.recording_gaps import Watermark, advance_watermarks, record_overtaken_contacts
+from cuesta.storage.escapes.recording_gaps import (
+    SELECT_GAPS,
+    Watermark,
+    advance_watermarks,
+    record_overtaken_contacts,
+)
 from tests.support.storage import COW_1, build_contact
 
 OVERDUE_AGE_S, CURRENT_AGE_S = 60, -3600
@@ -31,14 +36,43 @@ OVERDUE_AGE_S, CURRENT_AGE_S = 60, -3600
         ),
     ],
 )
-async def test_only_an_overdue_watermark_that_its_term_never_advances_is_a_gap(ranch, watermarks, expected):
+@pytest.mark.parametrize("continues_epochs", [True, False])
+async def test_only_an_overdue_watermark_that_its_term_never_advances_is_a_gap(
+    ranch, watermarks, expected, continues_epochs
+):
     start = ranch.now
+    epochs = {}
     for term_id, offset_s, age_s in watermarks:
         watermark = Watermark(ranch.id, term_id, start + offset_s)
-        await advance_watermarks(ranch.database, [watermark], time.time() - age_s)
+        epoch = epochs.get(term_id) if continues_epochs else None
+        epochs[term_id] = await advance_watermarks(ranch.database, [watermark], time.time() - age_s, epoch)
     async with ranch.database.read() as connection:
         incidents = await fetch_incidents(connection, ranch.id, [COW_1], 0, inf, start + 4000, 99)
     assert [(each.kind, each.started_at - start, each.ended_at - start) for each in incidents] == expected
+
+
+async def list_gaps(database):
+    return list(map(tuple, await database.fetch(f"{SELECT_GAPS} ORDER BY 1, 2")))
+
+
+async def test_an_epoch_advances_only_the_ranches_that_its_node_still_has(database):
+    overdue_at, current_at = time.time() - OVERDUE_AGE_S, time.time() - CURRENT_AGE_S
+    epoch = None
+    for offset_s in (0, 10):
+        watermarks = [Watermark("north", "a", 100 + offset_s), Watermark("south", "b", 200 + offset_s)]
+        epoch = await advance_watermarks(database, watermarks, overdue_at, epoch)
+    assert await list_gaps(database) == [("north", 110, inf), ("south", 210, inf)]
+    await advance_watermarks(database, [Watermark("south", "b", 220)], current_at, epoch)
+    assert await list_gaps(database) == [("north", 110, inf)]
+
+
+async def test_an_owner_takes_back_a_watermark_that_a_failed_peer_has_written(database):
+    overdue_at, current_at = time.time() - OVERDUE_AGE_S, time.time() - CURRENT_AGE_S
+    epoch = await advance_watermarks(database, [Watermark("north", "a", 100)], current_at)
+    await advance_watermarks(database, [Watermark("north", "b", 101)], overdue_at)
+    await advance_watermarks(database, [Watermark("north", "a", 102)], current_at, epoch)
+    assert await list_gaps(database) == [("north", 101, 102)]
+    assert len(await database.fetch("SELECT FROM watermark_epochs")) == 1
 
 
 async def test_a_backlog_that_a_successor_has_overtaken_is_a_gap(ranch):

@@ -20,6 +20,7 @@ from cuesta.storage.contacts.contacts import write_contacts
 from cuesta.storage.errors import LockTimeoutError
 from cuesta.storage.escapes.recording_gaps import (
     MAX_WATERMARK_AGE_S,
+    Epoch,
     advance_watermarks,
     record_overtaken_contacts,
 )
@@ -39,6 +40,7 @@ class ContactWrites:
         self._first_contacts = first_contacts
         self._loop_monitor = loop_monitor
         self._deferred_count = 0.0  # The next call may leave this many routine contacts unwritten.
+        self._epoch: Epoch | None = None
         self._written_at = self._watermarks_due_at = time.monotonic()
 
     async def retain_contacts(self) -> None:
@@ -74,7 +76,7 @@ class ContactWrites:
             (1 - fraction) * routine_count - backlog_batch_count * CONTACT_BATCH_SIZE, 0
         )
         if watermarks := [each for each in watermarks if each.ranch_id not in locked_ranch_ids]:
-            await advance_watermarks(self._database, watermarks, taken_at)
+            self._epoch = await advance_watermarks(self._database, watermarks, taken_at, self._epoch)
             self._watermarks_due_at = started_at + _WATERMARK_INTERVAL_S
 
     async def write_contacts(self, routine_fraction: float = 1.0) -> set[str]:
