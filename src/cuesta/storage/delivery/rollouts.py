@@ -30,16 +30,27 @@ _REPORT_POLL_INTERVAL_S = 0.001  # No revision shows a report, so a herd that aw
 # These expressions need a row `r` of `rollouts`. OFFSET 0 keeps each lookup an index scan.
 # An immediate edit has a scheduled version too, if a collar returns to it at the end of a pen.
 _IS_SCHEDULED = "EXISTS (SELECT FROM versions WHERE edit_id = r.edit_id AND activate_at IS NOT NULL OFFSET 0)"
-# As in `fetch_assignment_groups`, a collar awaits the edit's lowest version in the schedule of its cohort.
+# As in `fetch_assignment_groups`, a collar that was assigned the edit awaits the edit's lowest version in its
+# present schedule. That can be in another herd, which has a copy of the edit with the same versions.
 _HAS_WAITING_COLLAR = """EXISTS (
     SELECT FROM (
         SELECT cohort_id, herd_key, min(version) AS version FROM versions v, LATERAL (
             SELECT herd_key FROM cohorts WHERE cohort_id = v.cohort_id AND v.version = ANY (versions) OFFSET 0
-        ) AS cohort WHERE edit_id = r.edit_id GROUP BY 1, 2
+        ) AS cohort
+        WHERE ranch_id = r.ranch_id
+            AND version = ANY (ARRAY(SELECT version FROM versions WHERE edit_id = r.edit_id))
+        GROUP BY 1, 2
     ) AS live WHERE EXISTS (
-        SELECT FROM collars WHERE ranch_id = r.ranch_id
+        SELECT FROM collars c WHERE ranch_id = r.ranch_id
             AND herd_id = (SELECT herd_id FROM herds WHERE herd_key = live.herd_key)
-            AND cohort_id = live.cohort_id AND confirmed_version <> live.version OFFSET 0
+            AND cohort_id = live.cohort_id AND confirmed_version <> live.version AND EXISTS (
+                SELECT FROM (SELECT * FROM versions WHERE edit_id = r.edit_id OFFSET 0) AS own, LATERAL (
+                    SELECT * FROM periods WHERE dev_eui = c.dev_eui AND last_version >= own.version OFFSET 0
+                ) AS p
+                WHERE p.cohort_id = own.cohort_id AND first_version <= own.version
+                    AND started_at <= withdrawn_at OFFSET 0
+            )
+        OFFSET 0
     )
 )"""
 # `recheck_at` is NULL until the first check after a version has become due.
