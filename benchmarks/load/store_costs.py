@@ -104,7 +104,9 @@ def main():
     use_checkout(arguments.checkout)
     duration_s = arguments.duration
     schedule = ((measure_costs, duration_s, duration_s),)
-    case = Case([arguments.rate] * 2, duration_s, schedule, arguments.collars, arguments.nodes, arguments.cores)
+    case = Case(
+        [arguments.rate] * 2, duration_s, schedule, arguments.collars, arguments.nodes, arguments.cores
+    )
     report = run_case(case, arguments.dialect)
     for phase in report.phases:
         print_phase(phase, duration_s)
