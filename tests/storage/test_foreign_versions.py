@@ -13,6 +13,7 @@ from cuesta.storage.operations.foreign_versions import (
     record_refused_receipts,
     skip_foreign_versions,
 )
+from cuesta.storage.signals import poll_signals
 from tests.support.storage import COW_1, COW_2, FENCE_A, FENCE_B, FLEET_KEY, HOUR, START, build_contact
 
 
@@ -82,3 +83,11 @@ async def test_reissue_does_not_share_a_version_of_the_herd_that_the_collar_woul
     await report_version(ranch, 40, dev_eui=COW_2)
     await report_version(ranch, 42)
     assert await ranch.list_pending(COW_1) == [(44, FENCE_A)]
+
+
+async def test_a_poll_shows_refused_receipts_only_for_their_ranch(database, ranch):
+    await ranch.save("cows", FENCE_A)
+    assert not (await poll_signals(database, [ranch.id])).has_refused_receipts
+    await record_refused_receipts(database, [await ranch.build_claim(COW_1)])
+    assert (await poll_signals(database, [ranch.id])).has_refused_receipts
+    assert not (await poll_signals(database, ["south"])).has_refused_receipts

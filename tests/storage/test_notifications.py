@@ -6,6 +6,7 @@ from cuesta.cli.common.errors import CommandError
 from cuesta.cli.operations import after_restore
 from cuesta.storage.backups.backup import finish_archive_restore, restore_backup, write_backup
 from cuesta.storage.contacts.contacts import write_contacts
+from cuesta.storage.cooperative.event_stream import number_events
 from cuesta.storage.errors import NotFoundError
 from cuesta.storage.gateways.links import GatewayContact, announce_silence, write_gateway_contacts
 from cuesta.storage.maintenance.retention import prune_history
@@ -14,6 +15,7 @@ from cuesta.storage.notifications.conditions import announce_conditions
 from cuesta.storage.notifications.moves_at_risk import announce_moves_at_risk
 from cuesta.storage.operations.herds import rename_herd
 from cuesta.storage.ranches.event_log import NewEvent, append_events, list_events
+from cuesta.storage.signals import poll_signals
 from tests.support.storage import COW_1, COW_2, FENCE_A, FLEET_KEY, HOUR, START, build_contact
 
 
@@ -163,3 +165,18 @@ async def test_a_recipient_with_one_failure_precedes_one_that_keeps_failing(data
             [("hanging", 3, 75), ("working", 1, 0)],
         )
     assert [lease.url for lease in await outbox.lease_recipients(database, [ranch.id], 1)] == ["working-url"]
+
+
+async def test_a_poll_shows_a_due_recipient_once_its_ranch_is_examined_or_has_an_event(database, ranch):
+    await put_destination(ranch, "phone", "json://localhost/phone")
+    assert (await poll_signals(database, [ranch.id])).outboxes == {}
+    assert (await poll_signals(database, [ranch.id], [ranch.id])).outboxes == {ranch.id: True}
+    await outbox.lease_recipients(database, [ranch.id], 1)
+    cursor = (await poll_signals(database, [ranch.id])).stream_cursor
+    await append_event(ranch)
+    for is_numbered in (False, True):
+        signals = await poll_signals(database, [ranch.id], [], cursor)
+        assert (signals.outboxes, signals.has_unnumbered_events) == ({ranch.id: False}, not is_numbered)
+        assert (await poll_signals(database, ["south"], [], cursor)).outboxes == {}
+        await number_events(database)
+    assert (await poll_signals(database, [ranch.id], [], signals.stream_cursor)).outboxes == {}

@@ -29,7 +29,7 @@ from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.storage.backups.backup import restore_backup, write_backup
 from cuesta.storage.contacts.contacts import write_contacts
-from cuesta.storage.escapes.escapes import filter_escaped_collars, poll_escaped_collars
+from cuesta.storage.escapes.escapes import filter_escaped_collars
 from cuesta.storage.escapes.incidents import fetch_incidents
 from cuesta.storage.maintenance.retention import prune_history
 from cuesta.storage.maintenance.schema import NUMBERED_MIGRATION_IDS, apply_migrations
@@ -37,6 +37,7 @@ from cuesta.storage.maintenance.upgrade import migrate
 from cuesta.storage.operations.periods import update_periods
 from cuesta.storage.ranches.transactions import write_ranch
 from cuesta.storage.registration.registration import retire_collar
+from cuesta.storage.signals import poll_signals
 from tests.support.fences import CENTER, create_paddock
 from tests.support.storage import COW_1, FLEET_KEY, RanchDriver
 
@@ -358,7 +359,7 @@ async def test_a_return_is_committed_if_another_node_has_recorded_the_escape(col
     await collar.start_node()
     await collar.send_reports("escaped")
     if has_polled:
-        [dev_euis] = (await poll_escaped_collars(collar.ranch.database, [collar.ranch.id])).values()
+        [dev_euis] = (await poll_signals(collar.ranch.database, [collar.ranch.id])).escaped_dev_euis.values()
         owner.record_stored_escapes(dev_euis, collar.ranch.now)
     commands = owner.handle_event(collar.build_uplink(), collar.ranch.now)
     contact = commands.escape_contact

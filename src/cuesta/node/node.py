@@ -12,8 +12,7 @@ from contextlib import suppress
 from cuesta.api.load_balancers import STAMP_PROCEDURE, LoadBalancers, Stamp
 from cuesta.domain.clock import Clock
 from cuesta.integrations.dialect import Dialect
-from cuesta.node.checks import rollouts, screening
-from cuesta.node.checks.conditions import ConditionChecks
+from cuesta.node.checks.runner import Checks
 from cuesta.node.commits import contact_writes, track_writes
 from cuesta.node.commits.first_contacts import FirstContacts
 from cuesta.node.commits.late_reports import LateReports
@@ -21,9 +20,7 @@ from cuesta.node.commits.receipts import Receipts
 from cuesta.node.delivery.downlinks import QueueWriters
 from cuesta.node.delivery.groups import GroupRunner
 from cuesta.node.delivery.network_server import NetworkServer
-from cuesta.node.gateways import leases, links, measurements, senders
-from cuesta.node.gateways.counter_reads import OVERDUE_READ_INTERVAL_S, CounterReads
-from cuesta.node.gateways.followed_logs import FollowedLogs
+from cuesta.node.gateways.maintenance import GatewayMaintenance
 from cuesta.node.inbound import InboundConnections
 from cuesta.node.membership import coordinator
 from cuesta.node.membership.cold_start import ColdStart
@@ -32,10 +29,7 @@ from cuesta.node.membership.ownership import Ownership
 from cuesta.node.networks.table import NetworkTable
 from cuesta.node.observability.gauges import StateCollector, WebhookCollector
 from cuesta.node.observability.metrics import Metrics
-from cuesta.node.observability.ranch_health import RanchHealthMonitor
 from cuesta.node.ranches import clock_corrections
-from cuesta.node.ranches.escapes import ESCAPE_POLL_INTERVAL_S, poll_escapes
-from cuesta.node.ranches.foreign_versions import FOREIGN_VERSION_INTERVAL_S, check_foreign_versions
 from cuesta.node.ranches.owner_view import RANCH_VIEW_PROCEDURE, SURVEY_PROCEDURE, OwnerView, RanchQuery
 from cuesta.node.ranches.registry import POLL_INTERVAL_S, STANDBY_LOAD_TIME_S, LoadedRanch, Ranches
 from cuesta.node.runtime.store_monitor import STORE_CHECK_INTERVAL_S, StoreMonitor
@@ -76,7 +70,6 @@ from cuesta.storage.connection.nodes import (
     remove_node,
     terminate_abandoned_sessions,
 )
-from cuesta.storage.connection.replication import fetch_redundancy
 from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.maintenance.schema import list_migration_ids
 from cuesta.storage.networks.records import NETWORKS_CHANGE_ID
@@ -84,7 +77,6 @@ from cuesta.storage.ranches.ranch_records import list_ranch_ids
 
 REGISTRATION_INTERVAL_S = 5.0
 REGISTRATION_LIFETIME_S = 3600.0  # A failed node is listed as down for this long, and is then forgotten.
-STANDBY_POLL_INTERVAL_S = 5.0
 STARTUP_RETRY_INTERVAL_S = 0.2
 SHUTDOWN_WRITE_TIMEOUT_S = 2.0
 # A node of another schema version does not answer this path, so nothing is forwarded to it.
@@ -142,10 +134,7 @@ class Node:
         self.get_latest_pause = self._loop_monitor.get_latest_pause
         self.live_view = OwnerView(ownership, ranches, peers, self.get_status, self._loop_monitor, clock)
         self._coordinator = coordinator.Coordinator(database, ownership, ranches, peers, self._loop_monitor)
-        self._rollout_checks = rollouts.RolloutChecks(database.background, ranches, tasks, self.clock)
-        self._condition_checks = ConditionChecks(
-            database.background, ranches, tasks, self._loop_monitor, self.clock
-        )
+        self.checks = Checks(database, ranches, ownership, tasks, self._loop_monitor, self.clock)
         self._clock_corrections = clock_corrections.ClockCorrections(database, ranches, clock, self.clock)
         first_contacts = FirstContacts(database, ranches, tasks)
         self._contact_writes = contact_writes.ContactWrites(
@@ -160,14 +149,14 @@ class Node:
             metrics,
             settings.batch_interval_s,
             self._contact_writes,
-            self._rollout_checks.request_poll,
+            self.checks.rollouts.request_poll,
         )
-        self._leases = leases.AirtimeLeases(database.urgent, ranches, ownership, tasks, self.clock)
-        self._followed_logs = FollowedLogs(ranches, self.network_server, tasks, self.clock)
-        self._links = links.GatewayLinks(database, ranches, self._coordinator, self.clock)
+        self._gateways = GatewayMaintenance(
+            database, ranches, ownership, self._coordinator, self.network_server, tasks, self.clock
+        )
         self.queue_writers: QueueWriters = QueueWriters(
             self.network_server,
-            self._leases,
+            self._gateways.leases,
             first_contacts,
             self.clock,
             tasks,
@@ -181,11 +170,10 @@ class Node:
             receipts,
             self.queue_writers,
             self._group_runner,
-            CounterReads(ranches, self.network_server, tasks, self.clock),
+            self._gateways.counter_reads,
             self._loop_monitor,
             self.clock,
         )
-        self._counter_reads = ingestion.counter_reads
         self.api_admission = ApiAdmission(
             lambda: max(
                 self.connections.late_receipts_reported_at,
@@ -203,12 +191,10 @@ class Node:
             self._admission.add_webhook,
             outcomes,
         )
-        self.list_held_ranch_ids = ownership.list_held
         database.add_change_listener(self.announce_change)
         networks.listeners.append(self._announce_networks)
         self._add_procedures()
-        self._health_monitor = RanchHealthMonitor(database.background, ranches, tasks, self.clock)
-        metrics.registry.register(self._health_monitor)
+        metrics.registry.register(self.checks.health)
         metrics.registry.register(WebhookCollector(outcomes, self.connections))
         metrics.registry.register(
             StateCollector(database, ranches, peers, self._loop_monitor, clock, self.clock)
@@ -337,7 +323,7 @@ class Node:
                 await self.networks.poll_store(self.database)
                 await self._coordinator.load_placement()
                 await self._load_ranches()
-                await self._leases.renew_reserve()
+                await self._gateways.leases.renew_reserve()
                 if self.ranches.is_store_available:
                     await self.peers.connect_now()
                     return
@@ -367,32 +353,21 @@ class Node:
             (self._send_heartbeats, HEARTBEAT_INTERVAL_S),
             (self._update_placement, coordinator.UPDATE_INTERVAL_S),
             (self._poll_store, POLL_INTERVAL_S),
-            (self._poll_networks, POLL_INTERVAL_S),
-            (self._poll_escapes, ESCAPE_POLL_INTERVAL_S),
             (self._measure_clock_skew, MEASUREMENT_INTERVAL_S),
             (self._clock_corrections.rewind_ranches, clock_corrections.CHECK_INTERVAL_S),
             (self._compare_dependencies, HEARTBEAT_INTERVAL_S),
             (self._terminate_abandoned_sessions, PROBE_INTERVAL_S),
             (self._renew_registration, REGISTRATION_INTERVAL_S),
-            (self._check_foreign_versions, FOREIGN_VERSION_INTERVAL_S),
+            (self._store_monitor.poll_standbys, STORE_CHECK_INTERVAL_S),
             (self._store_monitor.check_store, STORE_CHECK_INTERVAL_S),
-            (self._poll_standbys, STANDBY_POLL_INTERVAL_S),
             (self._contact_writes.write_due_contacts, contact_writes.WRITE_INTERVAL_S),
             (self._contact_writes.retain_contacts, contact_writes.WRITE_INTERVAL_S),
             (self._track_writes.write_positions, track_writes.WRITE_INTERVAL_S),
             (self._track_writes.pack_due_ranches, track_writes.PACKING_INTERVAL_S),
-            (self._rollout_checks.poll_due_ranches, rollouts.INTERVAL_S),
-            (self._condition_checks.check_conditions, screening.STEP_INTERVAL_S),
-            (self._health_monitor.measure_health, screening.STEP_INTERVAL_S),
-            (self._leases.report_airtime, leases.REPORT_INTERVAL_S),
-            (self._counter_reads.read_overdue_devices, OVERDUE_READ_INTERVAL_S),
-            (self._look_up_senders, senders.LOOKUP_INTERVAL_S),
-            (self._measure_airtime, measurements.MEASUREMENT_INTERVAL_S),
-            (self._followed_logs.update_streams, measurements.MEASUREMENT_INTERVAL_S),
-            (self._links.write_new_links, links.NEW_LINK_INTERVAL_S),
-            (self._links.poll_store, links.POLL_INTERVAL_S),
         ]:
             self.tasks.start_periodic(function, interval_s)
+        self.checks.start_tasks()
+        self._gateways.start_tasks()
         await self._renew_registration()
         await self.peers.connect_now()
         await self.peers.call_reachable(
@@ -417,8 +392,7 @@ class Node:
         with suppress(StoreUnavailableError, TimeoutError):
             async with asyncio.timeout(SHUTDOWN_WRITE_TIMEOUT_S):
                 await self._contact_writes.write_contacts()
-                await self._links.write_contacts(min_interval_s=0.0)
-                await self._leases.release_leases()
+                await self._gateways.write_final_state()
                 await self._track_writes.write_positions()
                 if self._is_registered:
                     await remove_node(self.database, self.settings.node_address)
@@ -520,25 +494,7 @@ class Node:
     def _handle_ranch_change(self, ranch: LoadedRanch) -> None:
         self.queue_writers.start_removals(ranch)
         self._group_runner.start_timer(ranch)
-        self._rollout_checks.request_poll(ranch.ranch_id)
-
-    async def _poll_escapes(self) -> None:
-        await poll_escapes(self.database, self.ranches, self.clock)
-
-    async def _check_foreign_versions(self) -> None:
-        await check_foreign_versions(self.database, self.ranches, self.clock)
-
-    async def _look_up_senders(self) -> None:
-        await senders.look_up_senders(self.ranches, self.network_server)
-
-    async def _measure_airtime(self) -> None:
-        await measurements.measure_airtime(self.database, self.ranches, self.network_server, self.clock)
-
-    async def _poll_standbys(self) -> None:
-        redundancy = None
-        with suppress(StoreUnavailableError):
-            redundancy = await fetch_redundancy(self.database)
-        self.metrics.record_redundancy(redundancy)
+        self.checks.rollouts.request_poll(ranch.ranch_id)
 
     async def _renew_registration(self) -> None:
         with suppress(StoreUnavailableError):

@@ -13,6 +13,7 @@ from cuesta.storage.gateways import links
 
 NEW_LINK_INTERVAL_S = 0.2
 POLL_INTERVAL_S = 2.0
+_SCAN_INTERVAL_S = 9.0  # Every fifth poll writes the contacts, and looks for silent gateways.
 _CONTACT_RESOLUTION_S = 60.0
 _EXPIRY_INTERVAL_S = 600.0
 # After an outage of the backend, every gateway looks silent until its collars have reported again.
@@ -29,6 +30,7 @@ class GatewayLinks:
         # These are the time and the link count of each ranch's latest write.
         self._writes: dict[str, tuple[float, int]] = {}
         self._owned_since: dict[str, float] = {}
+        self._written_link_count = 0
         self._polled_at = 0.0  # These two times are on the monotonic clock.
         self._next_expiry_at = 0.0
 
@@ -60,10 +62,16 @@ class GatewayLinks:
             await self._coordinator.announce_shared_gateway()
 
     async def write_new_links(self) -> None:
-        await self.write_contacts(min_interval_s=inf)
+        if (link_count := self._ranches.gateway_table.heard_link_count) != self._written_link_count:
+            await self.write_contacts(min_interval_s=inf)
+            self._written_link_count = link_count
 
     async def poll_store(self) -> None:
-        times = {ranch.ranch_id: self._clock.get_time(ranch.ranch_id) for ranch in self._ranches.list_owned()}
+        """Load the gateways of the ranches that this node has gained, and do the rest less often."""
+        owned_ids = {ranch.ranch_id for ranch in self._ranches.list_owned()}
+        if owned_ids == self._owned_since.keys() and time.monotonic() < self._polled_at + _SCAN_INTERVAL_S:
+            return
+        times = {ranch_id: self._clock.get_time(ranch_id) for ranch_id in sorted(owned_ids)}
         await self.write_contacts()
         await self._remove_old_gateways()
         await self._load_gateways(list(times.keys() - self._owned_since))

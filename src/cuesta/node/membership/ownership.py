@@ -50,6 +50,10 @@ class Ownership:
     def list_ranch_ids(self) -> list[str]:
         return list(self._owners)
 
+    @property
+    def is_coordinator(self) -> bool:
+        return self.own_address == min(self._live_addresses, default=None)
+
     def count_nodes(self) -> int:
         """Count the nodes that are live or have cells."""
         return len(self._live_addresses | self._placement.list_addresses())

@@ -1,4 +1,4 @@
-"""Periodically continues the owned ranches above the versions of another database."""
+"""Continues the owned ranches above the versions of another database."""
 
 from cuesta.domain.clock import Clock
 from cuesta.node.ranches.registry import Ranches

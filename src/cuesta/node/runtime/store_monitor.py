@@ -1,6 +1,7 @@
-"""Verifies that a node and its database belong together, and measures the age of the backups."""
+"""Verifies that a node and its database belong together, and measures its backups and redundancy."""
 
 import signal
+from contextlib import suppress
 
 from prometheus_client import Gauge
 
@@ -11,6 +12,8 @@ from cuesta.service.logs import logger
 from cuesta.service.settings import NodeSettings
 from cuesta.storage.backups.backup_ages import fetch_backup_ages
 from cuesta.storage.connection.database import Database
+from cuesta.storage.connection.replication import fetch_redundancy
+from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.maintenance.keys import FleetKeyError, register_keys
 
 STORE_CHECK_INTERVAL_S = 5.0
@@ -20,6 +23,7 @@ class StoreMonitor:
     def __init__(self, database: Database, settings: NodeSettings, metrics: Metrics) -> None:
         self._database = database
         self._settings = settings
+        self._metrics = metrics
         self._keys = settings.fleet_key, derive_public_key(settings.signing_key)
         self._backup_age = Gauge(
             "cuesta_backup_age_seconds",
@@ -43,3 +47,9 @@ class StoreMonitor:
         ages = await fetch_backup_ages(self._database)
         self._backup_age.labels("base").set(ages.base_backup_s)
         self._backup_age.labels("wal").set(ages.archived_wal_s)
+
+    async def poll_standbys(self) -> None:
+        redundancy = None
+        with suppress(StoreUnavailableError):
+            redundancy = await fetch_redundancy(self._database)
+        self._metrics.record_redundancy(redundancy)

@@ -17,7 +17,6 @@ from cuesta.storage.connection.database import Database
 from cuesta.storage.notifications import outbox
 from cuesta.storage.notifications.recipients import replace_recipients
 
-POLL_INTERVAL_S = 1.0
 MAX_CONCURRENT_DELIVERIES = 32
 SEND_TIMEOUT_S = 0.75 * outbox.LEASE.total_seconds()
 # Few services say that size is why they refuse a message, so the message after any failure is smaller by this

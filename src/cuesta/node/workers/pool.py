@@ -20,7 +20,6 @@ from starlette.types import Message, Receive, Scope, Send
 
 from cuesta.api import stalled_writes
 from cuesta.node.node import Node
-from cuesta.node.workers import notifier
 from cuesta.node.workers.channel import Channel, ChannelError
 from cuesta.node.workers.fork_server import ForkServer
 from cuesta.node.workers.urgency import UrgentSlots, detect_urgency
@@ -103,8 +102,8 @@ class _Worker:
     async def warm_up(self) -> None:
         await (await self._open_channel()).call("warm_up")
 
-    async def send_notifications(self) -> None:
-        await (await self._open_channel()).call("send_notifications", self._node.list_held_ranch_ids())
+    async def send_notifications(self, ranch_ids: list[str]) -> None:
+        await (await self._open_channel()).call("send_notifications", ranch_ids)
 
     async def receive_message(self, request_id: int) -> Message:
         request = self._requests.get(request_id)
@@ -192,7 +191,7 @@ class WorkerPool:
         await asyncio.gather(*(worker.warm_up() for worker in self._edit_workers))
 
     def start_periodic_calls(self) -> None:
-        self._node.tasks.start_periodic(self._bulk_worker.send_notifications, notifier.POLL_INTERVAL_S)
+        self._node.checks.signals.send_notifications = self._bulk_worker.send_notifications
         for worker in (self._bulk_worker, *self._edit_workers):
             self._node.tasks.start_periodic(worker.check_api_worker, HEALTH_CHECK_INTERVAL_S)
 

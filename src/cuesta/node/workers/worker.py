@@ -36,7 +36,6 @@ from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.service.settings import NodeSettings
 from cuesta.storage.connection.admission import WorkClass
 from cuesta.storage.connection.database import Database
-from cuesta.storage.cooperative.event_stream import number_events
 from cuesta.storage.errors import RequestError, StoreUnavailableError
 
 # Most objects of a large response are freed before a collection sees them, and full collections, which visit
@@ -90,8 +89,6 @@ class ApiWorker:
     async def send_notifications(self, ranch_ids: list[str]) -> None:
         with suppress(StoreUnavailableError):  # The node reports an outage.
             await self._notifier.start_deliveries(ranch_ids)
-            # Readers of the stream then find little left to number.
-            await number_events(self._database, waits_for_lock=False)
 
     async def _find_refusal(self, request_id: int, scope: Scope) -> HttpError | None:
         work_class = classify_request(scope)

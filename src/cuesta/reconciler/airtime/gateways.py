@@ -143,6 +143,7 @@ class GatewayTable(dict[str, Gateway]):
         # This holds each loaded ranch's CompletionEstimator, by the id of its RanchGateways.
         self.estimators: WeakValueDictionary[int, Any] = WeakValueDictionary()
         self._is_shared = is_shared
+        self.heard_link_count = 0  # This rises with the `heard_count` of each ranch.
         self.is_leased = is_shared and settings.must_enforce_duty_cycle  # Some gateway can need a lease.
 
     def __missing__(self, gateway_id: str) -> Gateway:
@@ -223,6 +224,7 @@ class RanchGateways(dict[str, GatewayLink]):
             if now > link.last_seen_at:
                 if not link.last_seen_at:
                     self.heard_count += 1
+                    self.table.heard_link_count += 1
                 link.last_seen_at = gateway.last_seen_at = now
                 gateway.location = reception.location
                 gateway.group_frames.clock.record_reception(reception, now)

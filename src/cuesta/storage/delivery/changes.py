@@ -96,7 +96,8 @@ class RanchChanges:
 
 async def list_revisions(database: Database, ranch_ids: Collection[str]) -> dict[str, int]:
     """Return the revision of each of `ranch_ids` that exists."""
-    rows = await database.fetch("SELECT ranch_id, revision FROM ranches WHERE ranch_id = ANY ($1)", ranch_ids)
+    query = "SELECT ranch_id, revision FROM ranches WHERE ranch_id = ANY ($1)"
+    rows = await database.fetch(query, ranch_ids, reuses_plans=True)
     return {row[0]: row[1] for row in rows}
 
 

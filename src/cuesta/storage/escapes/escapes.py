@@ -182,15 +182,6 @@ async def _apply_reports(
     ]
 
 
-async def poll_escaped_collars(database: Database, ranch_ids: Sequence[str]) -> dict[str, list[str]]:
-    """Return the DevEUIs with an escape in progress, by ranch id."""
-    query = """
-        SELECT ranch_id, array_agg(dev_eui) FROM incidents JOIN collars USING (dev_eui)
-        WHERE ended_at = 'Infinity' AND kind = 'escaped' AND ranch_id = ANY ($1) GROUP BY ranch_id
-    """
-    return {row[0]: row[1] for row in await database.poll(query, ranch_ids)}
-
-
 async def filter_escaped_collars(database: Database, dev_euis: Sequence[str]) -> set[str]:
     """Return those of `dev_euis` that have an escape in progress. Unlike a poll, this is never stale."""
     query = """

@@ -13,7 +13,7 @@ from cuesta.storage.networks.secrets import NetworkSecrets, decrypt_secrets
 # Change listeners receive this in place of a ranch id after a network has changed.
 NETWORKS_CHANGE_ID = "/networks"
 # A restore raises `counter_floor` above every revision that the backup lacks.
-_SELECT_REVISION = "SELECT greatest(networks_revision, counter_floor) FROM installation"
+SELECT_NETWORKS_REVISION = "SELECT greatest(networks_revision, counter_floor) FROM installation"
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,14 +30,16 @@ class NetworkNotFoundError(NotFoundError):
 
 
 async def poll_networks_revision(database: Database) -> int:
-    [(revision,)] = await database.poll(_SELECT_REVISION)
+    [(revision,)] = await database.poll(SELECT_NETWORKS_REVISION)
     return int(revision)
 
 
 async def load_networks(database: Database, fleet_key: bytes) -> tuple[int, list[NetworkRecord]]:
     """Return the revision, and every network but the default one."""
     async with database.read() as connection:
-        return await connection.fetchval(_SELECT_REVISION), await fetch_networks(connection, fleet_key)
+        return await connection.fetchval(SELECT_NETWORKS_REVISION), await fetch_networks(
+            connection, fleet_key
+        )
 
 
 async def fetch_networks(connection: Connection, fleet_key: bytes) -> list[NetworkRecord]:

@@ -25,8 +25,18 @@ MAX_EVENTS_PER_MESSAGE = 1000
 PERMANENT_FAILURE_COUNT = 10  # These attempts take about four minutes, and try every size twice.
 
 # A time beyond the longest delay comes from a clock that was ahead. LEASE is the margin.
-_IS_DUE = f"""(next_attempt_at <= now() OR next_attempt_at > now() + interval '{LEASE}' + CASE
+IS_DUE = f"""(next_attempt_at <= now() OR next_attempt_at > now() + interval '{LEASE}' + CASE
     WHEN failure_count = 0 THEN interval '{LEASE}' ELSE interval '{MAX_RETRY_DELAY}' END)"""
+RECIPIENTS = """
+    recipients r JOIN destinations d USING (ranch_id, destination_id)
+    LEFT JOIN event_counters USING (ranch_id)
+"""
+HAS_WORK = f"""(
+    url IS NOT NULL AND NOT is_suspended AND ({HAS_ACCESS} OR NOT {AWAITS_REINSTATEMENT}) AND (
+        is_test_pending OR recipient_key = '' OR CASE WHEN {IS_WITHHELD}
+            THEN NOT is_withholding_announced ELSE last_sequence > delivered_sequence END
+    )
+)"""
 # A recipient that has failed yields to the others, but for a limited time, since it may work again.
 _FAILURE_PENALTY = f"least(failure_count * interval '1 minute', interval '{MAX_RETRY_DELAY}')"
 _IS_LEASED_RECIPIENT = "(ranch_id, destination_id, recipient_key) = ($1, $2, $3)"
@@ -59,12 +69,7 @@ async def lease_recipients(database: Database, ranch_ids: list[str], limit: int)
                 SELECT ranch_id, destination_id, recipient_key, url, webhook_secret, language, event_types,
                     {HAS_ACCESS} AS has_access, {IS_WITHHELD} AS is_withheld, delivered_sequence AS cursor,
                     coalesce(last_sequence, 0) AS last_sequence
-                FROM recipients r JOIN destinations d USING (ranch_id, destination_id)
-                LEFT JOIN event_counters USING (ranch_id)
-                WHERE ranch_id = ANY ($3) AND {_IS_DUE} AND url IS NOT NULL AND NOT is_suspended
-                    AND (is_test_pending OR recipient_key = '' OR CASE WHEN {IS_WITHHELD}
-                        THEN NOT is_withholding_announced ELSE last_sequence > delivered_sequence END)
-                    AND ({HAS_ACCESS} OR NOT {AWAITS_REINSTATEMENT})
+                FROM {RECIPIENTS} WHERE ranch_id = ANY ($3) AND {IS_DUE} AND {HAS_WORK}
                 ORDER BY next_attempt_at + {_FAILURE_PENALTY} LIMIT $1 FOR UPDATE OF r SKIP LOCKED
             )
             UPDATE recipients r SET next_attempt_at = now() + $2

@@ -70,8 +70,6 @@ async def list_overtaken_ranches(
 ) -> list[str]:
     """Select the ranches for which `skip_foreign_versions` has work, and forget collars with a receipt."""
     async with database.write(is_poll=True) as connection:
-        if not await connection.fetchval("SELECT EXISTS (SELECT FROM refused_receipts)"):
-            return []  # This is the usual case. Planning the next statement takes 7 ms.
         rows = await connection.fetch(
             f"""
             WITH verified AS (
