@@ -49,6 +49,10 @@ class LiveHerd:
         self.saves_contacts = True  # If this is false, only receipts are saved, as between two batches.
         self.move_animals("A")
 
+    @property
+    def reconciler(self):
+        return self._owner.reconciler
+
     def move_animals(self, paddock, collars=None):
         """Put animals at the centre of `paddock`. None makes their fixes invalid."""
         self.positions.update({collar.dev_eui: CENTERS.get(paddock) for collar in collars or self.collars})
