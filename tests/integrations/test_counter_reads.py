@@ -7,7 +7,8 @@ from types import SimpleNamespace
 
 from cuesta.cluster.tasks import wait_until
 from cuesta.node.delivery.network_server import NetworkServer
-from cuesta.node.gateways.counter_reads import MAX_BATCH_SIZE, CounterReads
+from cuesta.node.gateways.counter_queue import MAX_BATCH_SIZE
+from cuesta.node.gateways.counter_reads import CounterReads
 from cuesta.node.networks.table import NetworkTable
 from cuesta.node.observability.metrics import Metrics
 from cuesta.reconciler.settings import DeliverySettings

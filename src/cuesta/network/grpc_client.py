@@ -53,7 +53,7 @@ def _read_response(exchange: Exchange) -> bytes:
 class GrpcClient:
     """Connects on first use, with TLS if `url` is https. Every call has `token` as its bearer token.
 
-    After a write, nothing is read for `read_delay_s`, so that its responses wake the process only once.
+    While calls are unanswered, the socket is read only every `read_delay_s`, so that they share a wake-up.
     """
 
     def __init__(self, url: str, token: str, timeout_s: float, read_delay_s: float = 0.0) -> None:
@@ -108,8 +108,12 @@ class GrpcClient:
                 self._waiting.appendleft(exchange)
             else:
                 exchange.finish(ConnectionError("the server refused the stream"))
-        if not self._waiting or self._connect_task:
-            return
+        if self._waiting and not self._connect_task:
+            self._write_waiting()
+        if self._read_delay_s and self._connections and self._connections[-1].exchanges:
+            self._connections[-1].pause_reading(self._read_delay_s)
+
+    def _write_waiting(self) -> None:
         connection = self._connections[-1] if self._connections else None
         if connection is None or not connection.is_usable or connection.transport.is_closing():
             self._connect_task = asyncio.create_task(self._connect())
@@ -119,8 +123,6 @@ class GrpcClient:
             self._waiting.popleft()
             output.append(frames)
         connection.transport.write(b"".join(output))
-        if output and self._read_delay_s:
-            connection.pause_reading(self._read_delay_s)
 
     async def _connect(self) -> None:
         try:

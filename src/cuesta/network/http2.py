@@ -73,6 +73,7 @@ class Http2Connection(asyncio.Protocol):
             _INITIAL_WINDOW_SIZE: _DEFAULT_WINDOW_BYTES,
         }
         self._is_last_header_block = False
+        self._is_reading = True
         self._send_window_bytes = self._receive_window_bytes = _DEFAULT_WINDOW_BYTES
         self._received_at = 0.0
 
@@ -97,10 +98,12 @@ class Http2Connection(asyncio.Protocol):
 
     def pause_reading(self, duration_s: float) -> None:
         def resume_reading() -> None:
+            self._is_reading = True
             if not self.transport.is_closing():
                 self.transport.resume_reading()
 
-        if not self.transport.is_closing():
+        if self._is_reading and not self.transport.is_closing():
+            self._is_reading = False
             self.transport.pause_reading()
             asyncio.get_running_loop().call_later(duration_s, resume_reading)
 

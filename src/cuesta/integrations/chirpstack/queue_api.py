@@ -19,7 +19,7 @@ from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHou
 from cuesta.network.grpc_client import GrpcClient, GrpcError
 
 _ACTIVATION_PATH = "/api.DeviceService/GetActivation"
-_COUNTER_READ_DELAY_S = 0.003
+_COUNTER_READ_DELAY_S = 0.01
 _STATUS_CODES = {code.value[0]: code for code in grpc.StatusCode}
 
 
@@ -41,10 +41,21 @@ class ChirpStackQueueApi:
 
     async def fetch_counters(self, dev_euis: list[str]) -> list[DownlinkCounters | NetworkServerError]:
         requests = [api.GetDeviceActivationRequest(dev_eui=dev_eui.lower()) for dev_eui in dev_euis]
-        calls = [self._counter_client.call(_ACTIVATION_PATH, each.SerializeToString()) for each in requests]
-        return list(
-            map(self._decode_counters, requests, await asyncio.gather(*calls, return_exceptions=True))
-        )
+        calls = [
+            asyncio.ensure_future(self._counter_client.call(_ACTIVATION_PATH, request.SerializeToString()))
+            for request in requests
+        ]
+        results: list[DownlinkCounters | NetworkServerError] = []
+        try:
+            for request, call in zip(requests, calls, strict=True):  # `gather` would add a callback to each.
+                try:
+                    results.append(self._decode_counters(request, await call))
+                except (GrpcError, OSError) as error:
+                    results.append(self._convert_error(_ACTIVATION_PATH, request, error))
+        finally:
+            for call in calls[len(results) :]:
+                call.cancel()
+        return results
 
     async def fetch_frame_log(self, dev_eui: str) -> FrameLog:
         return await records.fetch_frame_log(self._open_records_api(), dev_eui)
@@ -87,22 +98,17 @@ class ChirpStackQueueApi:
         except (GrpcError, OSError) as error:
             raise self._convert_error(method_path, request, error) from None
 
-    def _decode_counters(
-        self, request: Any, response: bytes | BaseException
-    ) -> DownlinkCounters | NetworkServerError:
-        if isinstance(response, BaseException):
-            return self._convert_error(_ACTIVATION_PATH, request, response)
+    def _decode_counters(self, request: Any, response: bytes) -> DownlinkCounters | NetworkServerError:
         try:
             activation = api.GetDeviceActivationResponse.FromString(response).device_activation
         except DecodeError:
             return NetworkServerError(f"{self._url} returned an invalid activation of {request.dev_eui}")
         return DownlinkCounters(activation.n_f_cnt_down, activation.a_f_cnt_down, activation.dev_addr)
 
-    def _convert_error(self, method_path: str, request: Any, error: BaseException) -> NetworkServerError:
-        """Raise `error` itself unless it is one that `GrpcClient.call` specifies."""
+    def _convert_error(
+        self, method_path: str, request: Any, error: GrpcError | OSError
+    ) -> NetworkServerError:
         if isinstance(error, GrpcError):
             code = _STATUS_CODES.get(error.code, grpc.StatusCode.UNKNOWN)
             return convert_status(self._url, request, code, str(error))
-        if isinstance(error, OSError):
-            return convert_os_error(f"{self._url}{method_path}", error)
-        raise error
+        return convert_os_error(f"{self._url}{method_path}", error)

@@ -10,25 +10,19 @@ from zlib import crc32
 
 from cuesta.domain.clock import Clock
 from cuesta.domain.timestamps import convert_timestamp
-from cuesta.integrations.errors import NetworkServerError
 from cuesta.lorawan.events import NetworkEvent, Uplink
 from cuesta.lorawan.server_records import DownlinkCounters
 from cuesta.node.delivery.network_server import NetworkServer
+from cuesta.node.gateways.counter_queue import CounterQueue, ReadResult
 from cuesta.node.ranches.registry import Ranches
-from cuesta.node.runtime.batching import Batcher
 from cuesta.reconciler.airtime.devices import CounterRead
 from cuesta.reconciler.airtime.other_downlinks import OtherDownlinks
 from cuesta.service.networks import Network
 from cuesta.service.runtime.tasks import BackgroundTasks
 
-# A server gets one batch at a time. By default, ChirpStack has 10 database connections for all of its work.
-# A long backlog makes the batches larger, because a read that is dropped costs airtime for an hour.
-MAX_BATCH_SIZE = 8
 OVERDUE_READ_INTERVAL_S = 1.0
 _READ_INTERVAL_S = 2
 _PHASE_COUNT = 8  # A power of two makes the fractions of a second exact.
-
-_CounterBatcher = Batcher[str, DownlinkCounters | NetworkServerError]
 
 
 class CounterReads:
@@ -43,7 +37,7 @@ class CounterReads:
         self._server = server
         self._tasks = tasks
         self._clock = clock
-        self._batchers: dict[tuple[str, str | None], _CounterBatcher] = {}  # By network id and URL.
+        self._queues: dict[tuple[str, str | None], CounterQueue] = {}  # By network id and URL.
         self._running: set[OtherDownlinks] = set()
         self._unknown_devices: dict[str, OtherDownlinks] = {}  # The key is the ranch in the webhook's URL.
 
@@ -98,7 +92,9 @@ class CounterReads:
     async def _read_overdue_device(
         self, ranch_id: str, downlinks: OtherDownlinks, dev_eui: str, accounted_timestamp: float
     ) -> None:
-        counters = await asyncio.shield(self._get_batcher(ranch_id, downlinks).submit(object(), dev_eui))
+        results: dict[str, ReadResult] = {}
+        await self._get_queue(ranch_id, downlinks).read_counters([dev_eui], results.__setitem__)
+        counters = results[dev_eui]
         if isinstance(counters, DownlinkCounters) and downlinks.has_unheard_frames(dev_eui, counters):
             log = await self._server.fetch_frame_log(downlinks.network_id, ranch_id, dev_eui)
             now = self._clock.get_time(ranch_id)
@@ -126,27 +122,22 @@ class CounterReads:
             log = await self._server.fetch_frame_log(downlinks.network_id, ranch_id, dev_eui)
             downlinks.charge_frames(read, log, now)
 
-        batcher = self._get_batcher(ranch_id, downlinks)
-        # Each key is unique, because the result of a read that is already in flight would be too old.
-        results = [batcher.submit(object(), dev_eui) for dev_eui in dev_euis]
-        log_reads = []
-        for dev_eui, result in zip(dev_euis, results, strict=True):
-            # The batcher must still be able to resolve `result` if this task is cancelled.
-            counters = await asyncio.shield(result)
-            if not isinstance(counters, DownlinkCounters):
+        def record_result(dev_eui: str, counters: ReadResult) -> None:
+            if type(counters) is not DownlinkCounters:
                 downlinks.record_failed_read(dev_eui, now)
             elif read := downlinks.record_counters(
                 dev_eui, counters, now, self._clock.get_time(ranch_id) - now
             ):
                 log_reads.append(self._tasks.start(charge_frames(dev_eui, read)))
+
+        log_reads: list[asyncio.Task[None]] = []
+        await self._get_queue(ranch_id, downlinks).read_counters(dev_euis, record_result)
         if log_reads:
             await asyncio.wait(log_reads)
 
-    def _get_batcher(self, ranch_id: str, downlinks: OtherDownlinks) -> _CounterBatcher:
+    def _get_queue(self, ranch_id: str, downlinks: OtherDownlinks) -> CounterQueue:
         key = downlinks.network_id, self._server.get_url(downlinks.network_id, ranch_id)
-        if key not in self._batchers:
+        if key not in self._queues:
             fetch_batch = partial(self._server.fetch_counters, downlinks.network_id, ranch_id)
-            self._batchers[key] = Batcher(
-                fetch_batch, self._tasks, min_interval_s=0.0, max_batch_size=MAX_BATCH_SIZE
-            )
-        return self._batchers[key]
+            self._queues[key] = CounterQueue(fetch_batch, self._tasks)
+        return self._queues[key]
