@@ -1,5 +1,7 @@
 """The airtime of the frames that ChirpStack sends besides the fragments."""
 
+import random
+
 import pytest
 from msgspec import structs
 
@@ -10,6 +12,7 @@ from cuesta.lorawan.regions import EU868, Channel
 from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, LoggedDownlink
 from cuesta.protocol.fence import NO_FENCE, Assignment
 from cuesta.protocol.records import CollarRecord
+from cuesta.reconciler.airtime import other_downlinks
 from cuesta.reconciler.airtime.assumptions import Measurement
 from cuesta.reconciler.airtime.gateways import GatewayTable
 from cuesta.reconciler.settings import DeliverySettings
@@ -446,3 +449,48 @@ def test_a_release_discounts_recent_uplinks_of_devices_that_the_records_show_to_
     driver.account.assumptions.measurements["statistics"] = Measurement(driver.now, [], [], is_complete=True)
     assert driver.account.get_free_s(driver.now) < MAC_FRAME_S
     assert driver.account.get_free_s(driver.now, is_release=True) > 34
+
+
+def run_random_reads(seed):
+    """Return the airtime and the device's state after each of a random sequence of events."""
+    generator = random.Random(seed)
+    driver = Driver(*[Assignment(1, create_paddock())][: seed % 2])
+    driver.send_uplink(frame_gap=0)
+    counter = 0
+    states = []
+    for action in generator.choices(
+        ["uplink", "gap", "read", "frame", "sent", "join", "failure"], [8, 1, 10, 1, 1, 0.5, 0.5], k=150
+    ):
+        if action in ("uplink", "gap"):
+            driver.send_uplink(frame_gap=1 + (action == "gap"))
+        elif action == "read":
+            driver.read_counters(counter, after_s=generator.choice([1, 7, 7, 7]))
+        elif action == "sent":
+            driver.report_sent(counter)
+        elif action == "join":
+            driver.handle_event(Join(driver.collar.dev_eui))
+        elif action == "failure":
+            driver.downlinks.record_failed_read(driver.collar.dev_eui, driver.now + 7)
+        counter += action in ("frame", "sent")
+        device = driver.downlinks._devices[driver.collar.dev_eui]
+        values = [
+            len(each) if isinstance(each, tuple) else each
+            for each in structs.astuple(structs.replace(device, latest_uplink=None))
+        ]
+        states.append((driver.account.get_used_s(driver.now), values))
+    return states
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_fast_path_for_unchanged_counters_equals_the_full_one(seed, monkeypatch):
+    results = []
+    shows_no_answer = other_downlinks._shows_no_answer
+    monkeypatch.setattr(
+        other_downlinks,
+        "_shows_no_answer",
+        lambda *arguments: results.append(shows_no_answer(*arguments)) or results[-1],
+    )
+    states = run_random_reads(seed)
+    assert any(results)
+    monkeypatch.setattr(other_downlinks, "_shows_no_answer", lambda *_: False)
+    assert states == run_random_reads(seed)

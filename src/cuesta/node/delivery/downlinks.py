@@ -39,9 +39,9 @@ class QueueWriters:
         self._clock = clock
         self._tasks = tasks
         self._metrics = metrics
-        # Each future is done when the writer for its ranch id and queue key ends. A writer outlives a reload
-        # of the ranch, as a request in flight does.
-        self._writers: dict[tuple[str, str], asyncio.Future[None]] = {}
+        # The key is a writer's ranch id and queue key. If another writer waits, an event marks the end.
+        # A writer outlives a reload of the ranch, as a request in flight does.
+        self._writers: dict[tuple[str, str], asyncio.Event | None] = {}
 
     @property
     def writer_count(self) -> int:
@@ -87,8 +87,9 @@ class QueueWriters:
         ranch_id = ranch.ranch_id
         key = ranch_id, queue_key
         while key in self._writers:
-            await asyncio.wait([self._writers[key]])
-        self._writers[key] = asyncio.Future()
+            has_ended = self._writers[key] = self._writers[key] or asyncio.Event()
+            await has_ended.wait()
+        self._writers[key] = None
         try:
             while ranch.is_active:
                 tracker = ranch.reconciler.downlinks
@@ -112,5 +113,6 @@ class QueueWriters:
                 if signal is Signal.WRITE_ACCEPTED and write.request.payload:
                     self._metrics.enqueue_duration.observe(time.monotonic() - started_at)
         finally:
-            self._writers.pop(key).set_result(None)
+            if event := self._writers.pop(key):
+                event.set()
         return True

@@ -95,9 +95,12 @@ class Assumptions:
 
     def compute_airtime_s(self, now: float, is_release: bool = False) -> float:
         total_s = self.own.peek_total_s(now) + self.others.peek_total_s(now)
-        total_s += self.limit_s * self._has_lost_charges(now)
+        if self._has_lost_charges(now):
+            total_s += self.limit_s
         if total_s <= 0 or not self.measurements:
             return total_s
+        if not is_release and all(each.max_charges is None for each in self.measurements.values()):
+            return total_s  # The server has no record of the gateway, so nothing bounds the assumptions.
         spent = self._list_spent_charges(now)
         assumed = self._list_assumed_charges(now)
         log = self.log
@@ -112,8 +115,8 @@ class Assumptions:
     def compute_total_s(self, now: float, unread_s: float, is_release: bool = False) -> float:
         """Add `unread_s` of answers whose counter read is due, which share the time that the log lacks."""
         total_s = self.compute_airtime_s(now, is_release) + unread_s
-        log = self.log
-        if not (unread_s and log.is_complete) or self._has_lost_charges(now):
+        log = self.measurements.get("log")
+        if not (log and unread_s and log.is_complete) or self._has_lost_charges(now):
             return total_s
         logged_s = _subtract_spent(log, log.listed_charges, self._list_spent_charges(now), now)
         return min(total_s, logged_s + max(now - log.unlisted_since, 0.0))

@@ -177,28 +177,30 @@ class AirtimeAccount:
         """Return whether a renewal would double the lease, or make it cover one of the next few frames."""
         if not self._is_leased:
             return False
-        renewed_s = min(self._compute_request_s(now), self.get_free_s(now))
+        free_s = self.get_free_s(now)
+        renewed_s = min(self._compute_request_s(now, free_s), free_s)
         frame_s = self.paid_airtime_s or self.fragment_airtime_s
         frame_count = min(renewed_s // (frame_s or inf), _LOOKAHEAD_FRAME_COUNT)
         return self.lease_s < max(renewed_s / 2, frame_count * frame_s)
 
-    def _compute_demand_s(self, now: float) -> float:
+    def _compute_demand_s(self, free_s: float) -> float:
         """Return the airtime of the fragments that can be due during a failover of the database."""
         demand_s = self.fragment_airtime_s * min(self.pending_count, _LOOKAHEAD_FRAME_COUNT)
-        return min(demand_s, _MAX_DEMAND_FRACTION * self.get_free_s(now))
+        return min(demand_s, _MAX_DEMAND_FRACTION * free_s)
 
-    def _compute_request_s(self, now: float) -> float:
+    def _compute_request_s(self, now: float, free_s: float) -> float:
         # One large reservation must not make the next lease large.
         spent_s = max(self.own.get_total_s(now) - self.paid_airtime_s, 0.0)
-        spare_s = min(MIN_LEASE_FRACTION * self.allowance_s + spent_s, self.get_free_s(now) / 2)
+        spare_s = min(MIN_LEASE_FRACTION * self.allowance_s + spent_s, free_s / 2)
         request_s = min(self.unpaid_airtime_s + max(spare_s, 0.0), MAX_LEASE_FRACTION * self.allowance_s)
-        return max(request_s, self._compute_demand_s(now))
+        return max(request_s, self._compute_demand_s(free_s))
 
     def build_report(self, now: float, is_in_use: bool) -> AirtimeReport:
         """Request a lease if `is_in_use`. Otherwise give it up, as the node can stop before its next read."""
         max_lease_s = 0.0
+        free_s = self.get_free_s(now)
         if self._is_leased:
-            max_lease_s = max(MAX_LEASE_FRACTION * self.allowance_s, self._compute_demand_s(now))
+            max_lease_s = max(MAX_LEASE_FRACTION * self.allowance_s, self._compute_demand_s(free_s))
             max_lease_s = min(max_lease_s, max(self.get_free_s(now, is_release=True), 0.0)) * is_in_use
             self.lease_s = min(self.get_lease_s(now), max_lease_s)
         self.fragment_airtime_s *= is_in_use
@@ -213,7 +215,7 @@ class AirtimeAccount:
             self.own.list_charges(now),
             assumed_charges + ([] if is_in_use else self.unread.list_charges(now)),
             held_lease_s=min(self.lease_s, max_lease_s),
-            requested_lease_s=min(self._compute_request_s(now), max_lease_s),
+            requested_lease_s=min(self._compute_request_s(now, free_s), max_lease_s),
             is_measurable=self._is_measurable,
         )
 

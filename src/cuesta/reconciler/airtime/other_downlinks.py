@@ -104,7 +104,7 @@ class OtherDownlinks:
                 _pop_unread_uplinks(device, received_at - FRAME_CHARGE_DURATION_S)
             device.unread_uplinks += (unread,)
             self.due_reads.append((received_at + READ_DELAY_S, uplink.dev_eui))
-            if unread.window.data_rate.spreading_factor >= _MIN_LOGGED_SPREADING_FACTOR:
+            if windows[0].data_rate.spreading_factor >= _MIN_LOGGED_SPREADING_FACTOR:
                 # Only two uplinks of one session show the interval, and a fragment shortens it.
                 interval_s = 0.0
                 if previous and not (reservation or has_joined):
@@ -148,8 +148,8 @@ class OtherDownlinks:
         dev_euis = []
         while self.due_reads and self.due_reads[0][0] <= now:
             dev_eui = self.due_reads.popleft()[1]
-            device = self._get_device(dev_eui)
-            if (
+            device = self._devices.get(dev_eui)
+            if device and (
                 device.unread_uplinks
                 or device.join_count
                 or device.has_missed_uplinks
@@ -163,8 +163,13 @@ class OtherDownlinks:
     ) -> CounterRead | None:
         """Return None if nothing was sent. Otherwise pass the result to `charge_frames`."""
         device = self._get_device(dev_eui)
-        join_count, device.join_count = device.join_count, 0
         device.has_missed_uplinks = device.has_failed_read = False
+        if _shows_no_answer(device, counters, requested_at):
+            self._charge_answer(device.unread_uplinks[0], -1)
+            device.unread_uplinks = device.reported_counters = ()
+            device.first_unread_counter = device.frame_counter + 1
+            return None
+        join_count, device.join_count = device.join_count, 0
         if device.latest_uplink is None:
             return CounterRead(device, range(0), (), (), 0, join_count) if join_count else None
         previous, reported_counters = device.counters, device.reported_counters
@@ -314,13 +319,15 @@ class OtherDownlinks:
         """Add or revert the charge for the MAC commands that may have answered `uplink`."""
         if not sign or (uplink.reservation and not uplink.is_assumed):
             return
-        airtime_s = sign * uplink.window.compute_airtime_s(_MAC_FRAME_PAYLOAD_BYTES)
+        window = uplink.windows[0]
+        sub_band, airtime_s = window.sub_band, sign * window.compute_airtime_s(_MAC_FRAME_PAYLOAD_BYTES)
+        expires_at = uplink.received_at + FRAME_CHARGE_DURATION_S
         for gateway in uplink.gateways:
-            account = gateway.get_account(uplink.window.sub_band)
+            account = gateway.accounts.get(sub_band) or gateway.get_account(sub_band)
             if uplink.is_assumed:
                 account.charge_other_frames(uplink.received_at, airtime_s, is_assumed=True)
             else:
-                account.unread.add_charge(uplink.received_at + FRAME_CHARGE_DURATION_S, airtime_s)
+                account.unread.add_charge(expires_at, airtime_s)
 
     def _assume_answers(self, uplinks: Sequence[UnreadUplink], now: float) -> None:
         for uplink in uplinks:
@@ -369,8 +376,8 @@ class OtherDownlinks:
         return device
 
     def _list_gateways(self, receptions: Sequence[Reception]) -> tuple[Gateway, ...]:
-        candidates = list_possible_senders(receptions)
-        gateways = tuple([self._gateways.table[reception.gateway_id] for reception in candidates])
+        table = self._gateways.table
+        gateways = tuple([table[reception.gateway_id] for reception in list_possible_senders(receptions)])
         return self._intern_gateways(gateways)
 
     def _record_sent(self, device: Device, event: DownlinkSent, now: float, is_charged: bool) -> None:
@@ -404,6 +411,16 @@ class OtherDownlinks:
             account.charge_other_frames(
                 now, count * window.compute_airtime_s(_MAC_FRAME_PAYLOAD_BYTES), is_assumed=True
             )
+
+
+def _shows_no_answer(device: Device, counters: DownlinkCounters, requested_at: float) -> bool:
+    """Return whether the only unread uplink is due and `counters` are unchanged, as after most uplinks."""
+    return (
+        counters == device.counters
+        and len(device.unread_uplinks) == 1
+        and device.unread_uplinks[0].received_at <= requested_at - READ_DELAY_S
+        and not (device.join_count or device.padded_frames or device.needs_log)
+    )
 
 
 def _is_reported(frame: LoggedDownlink, reported_counters: Sequence[int]) -> bool:

@@ -3,7 +3,8 @@
 from array import array
 from bisect import bisect_left, bisect_right
 from math import inf
-from typing import NamedTuple
+
+from msgspec import Struct
 
 from cuesta.lorawan.duty_cycle import HOUR_S, MINUTE_S
 from cuesta.lorawan.regions import RX2_OFFSET_S
@@ -13,7 +14,7 @@ _MAX_AIRTIME_S = 3.0
 _TRANSMIT_GAP_S = 0.0325  # This is the packet forwarder's margin between two transmissions.
 
 
-class Frame(NamedTuple):
+class Frame(Struct, frozen=True, order=True, gc=False):
     start: float
     airtime_s: float
     sub_band_hz: int  # This is the lower edge of the sub-band.

@@ -50,6 +50,7 @@ class Effect(NamedTuple):
 
 _S = DownlinkState
 UNWRITTEN_STATES = _S.RESERVED, _S.READY
+_WRITABLE_STATES = *UNWRITTEN_STATES, _S.WRITING
 AWAITED_STATES = _S.WRITING, _S.QUEUED
 POSSIBLY_QUEUED_STATES = *AWAITED_STATES, _S.OVERDUE, _S.UNCERTAIN, _S.FAILED
 # A proxy can answer with an error although the server has applied the request.
@@ -129,15 +130,15 @@ class Downlink(Struct, gc=False):
         transition = TRANSITIONS.get((self.state, signal))
         if transition is None:
             return False
-        self.state, effect = transition
-        if self.reservation and effect.reserves:
+        self.state, (reserves, releases, charges) = transition
+        if reserves and self.reservation:
             self.reservation.reserve_capacity(self.decided_at)
-        if self.reservation and effect.releases:
+        if releases and self.reservation:
             self.reservation.release_capacity()
-        if transmissions and effect.charges:
+        if charges and transmissions:
             charge_capacity(transmissions)
             self.gateway_id = transmissions[0].gateway.gateway_id
             self.reservation = None
-        if self.state not in (*UNWRITTEN_STATES, DownlinkState.WRITING):
+        if self.state not in _WRITABLE_STATES:
             self.request = None
         return True

@@ -6,7 +6,7 @@ that has been superseded meanwhile, and it reports each result under the id of t
 
 from heapq import heappop, heappush
 from math import inf
-from typing import NamedTuple
+from operator import attrgetter
 
 from msgspec import Struct, structs
 
@@ -34,6 +34,11 @@ _MAX_UNSENT_COUNT = 8  # Each further unsent item counts as a downlink that the 
 # A collar's uplinks are at least 10 s apart, and an uplink can precede the time that the backend gives it.
 _MIN_UPLINK_INTERVAL_S = 10.0 - MAX_WEBHOOK_LATENCY_S
 _UNACCEPTED_STATES = DownlinkState.REFUSED, DownlinkState.REJECTED
+# Reading a member from its enum class costs as much as a function call.
+_READY, _REJECTED = DownlinkState.READY, DownlinkState.REJECTED
+_STARTED, _ACCEPTED, _OCCUPIED = Signal.WRITE_STARTED, Signal.WRITE_ACCEPTED, Signal.QUEUE_OCCUPIED
+_QUEUED_STATE_SET = frozenset(POSSIBLY_QUEUED_STATES)
+_get_state = attrgetter("state")
 
 
 class DownlinkQueue(Struct, gc=False):
@@ -54,14 +59,12 @@ class DownlinkQueue(Struct, gc=False):
 
     @property
     def is_rejected(self) -> bool:
-        states = [downlink.state for downlink in self.downlinks[-_PERSISTENT_FAILURE_COUNT:]]
-        return states.count(DownlinkState.REJECTED) == _PERSISTENT_FAILURE_COUNT
+        states = list(map(_get_state, self.downlinks[-_PERSISTENT_FAILURE_COUNT:]))
+        return states.count(_REJECTED) == _PERSISTENT_FAILURE_COUNT
 
     @property
     def may_hold_item(self) -> bool:
-        return self.may_hold_unknown_item or any(
-            downlink.state in POSSIBLY_QUEUED_STATES for downlink in self.downlinks
-        )
+        return self.may_hold_unknown_item or not _QUEUED_STATE_SET.isdisjoint(map(_get_state, self.downlinks))
 
     def may_hold_fragment(self, fragment: FragmentKey) -> bool:
         """Act like `may_hold_item`, but assume that a collar that needs `fragment` has received any other."""
@@ -106,10 +109,13 @@ class DownlinkQueue(Struct, gc=False):
                 reservation.release_capacity()
 
     def find_downlink(self, downlink_id: int) -> Downlink | None:
-        return next((each for each in reversed(self.downlinks) if each.downlink_id == downlink_id), None)
+        for downlink in reversed(self.downlinks):
+            if downlink.downlink_id == downlink_id:
+                return downlink
+        return None
 
 
-class Wakeup(NamedTuple):
+class Wakeup(Struct, frozen=True, gc=False):
     """The queue's writer must run: at once, or after `record_due` at `due_at`."""
 
     queue_key: str
@@ -117,7 +123,7 @@ class Wakeup(NamedTuple):
     due_at: float | None = None
 
 
-class Write(NamedTuple):
+class Write(Struct, frozen=True, gc=False):
     queue_key: str
     downlink_id: int  # The id is 0 for a removal for which no downlink waits.
     request: QueueUpdate | MulticastFrame
@@ -144,7 +150,9 @@ class DownlinkTracker:
 
     def estimate_arrival(self, dev_eui: str, since_timestamp: float) -> float | None:
         """Return the chance that the collar heard a downlink sent since then, or None if none was sent."""
-        queue = self.get_queue(dev_eui)
+        queue = self.queues.get(dev_eui)
+        if queue is None:
+            return None
         is_assumed_sent = not self.sent_events.are_enabled or queue.unsent_count > _MAX_UNSENT_COUNT
         for downlink in reversed(queue.downlinks):
             timestamp = downlink.sent_timestamp
@@ -189,9 +197,12 @@ class DownlinkTracker:
 
     def supersede_queue(self, queue_key: str) -> None:
         """Cancel the queue's unwritten downlinks, and remove its item if the server allows that."""
-        queue = self.get_queue(queue_key)
+        queue = self.queues.get(queue_key)
+        if queue is None:
+            return
         for downlink in queue.downlinks:
-            self.cancel_downlink(downlink, "superseded")
+            if downlink.state in UNWRITTEN_STATES:
+                self.cancel_downlink(downlink, "superseded")
             downlink.is_superseded = True
         queue.unsent_count = 0
         queue.is_displaced = False
@@ -234,7 +245,7 @@ class DownlinkTracker:
         """Return the next request that the queue needs. Record WRITE_STARTED before sending it."""
         queue = self.get_queue(queue_key)
         for downlink in queue.downlinks:
-            if downlink.state is not DownlinkState.READY or downlink.request is None:
+            if downlink.state is not _READY or downlink.request is None:
                 continue
             if now > downlink.write_deadline:
                 self.cancel_downlink(downlink, "the receive windows closed before the write")
@@ -262,32 +273,35 @@ class DownlinkTracker:
         queue = self.get_queue(write.queue_key)
         if write.request.payload is None:
             queue.settle_unverified(signal, now)
-            if signal is Signal.WRITE_ACCEPTED:
+            if signal is _ACCEPTED:
                 queue.needs_removal = queue.may_hold_unknown_item = False
                 for earlier in queue.downlinks:
                     earlier.apply_signal(Signal.QUEUE_CLEARED)
-            if signal in (Signal.WRITE_STARTED, Signal.WRITE_ACCEPTED):
+            if signal in (_STARTED, _ACCEPTED):
                 return
             if signal is Signal.WRITE_UNANSWERED:
                 signal = Signal.WRITE_REFUSED  # The downlink that waits for the removal was not written.
-        queue.may_hold_unknown_item |= signal is Signal.QUEUE_OCCUPIED
+        queue.may_hold_unknown_item |= signal is _OCCUPIED
         downlink = queue.find_downlink(write.downlink_id)
         if downlink is None:
             return
-        if signal is Signal.QUEUE_OCCUPIED and downlink.state is DownlinkState.WRITING:
+        if signal is _OCCUPIED and downlink.state is DownlinkState.WRITING:
             # ChirpStack reports an occupied queue as an internal error, which can have other causes.
             signal = signal if downlink.may_retry_write and not downlink.is_superseded else Signal.REJECTED
             downlink.may_retry_write = False
         if downlink.apply_signal(signal):
             downlink.error = error
-        if signal is Signal.WRITE_ACCEPTED:
+        if signal is _ACCEPTED:
             downlink.accepted_at = now
-        elif signal not in (Signal.WRITE_STARTED, Signal.QUEUE_OCCUPIED):
+        elif signal not in (_STARTED, _OCCUPIED):
             queue.unsent_count = 0
 
 
 def _trim_history(queue: DownlinkQueue, length: int) -> tuple[Downlink, ...]:
     """Return the queue's last `length` downlinks, and any older one that is still to be written."""
     older = queue.downlinks[:-length]
-    queue.may_hold_unknown_item |= any(each.state in POSSIBLY_QUEUED_STATES for each in older)
+    states = set(map(_get_state, older))
+    queue.may_hold_unknown_item |= not states.isdisjoint(_QUEUED_STATE_SET)
+    if states.isdisjoint(UNWRITTEN_STATES):
+        return queue.downlinks[-length:]
     return (*(each for each in older if each.state in UNWRITTEN_STATES), *queue.downlinks[-length:])

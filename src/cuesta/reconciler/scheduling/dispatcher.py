@@ -72,7 +72,7 @@ class Dispatcher:
         dev_eui = collar.record.dev_eui
         target = select_target(collar)
         delivery = self.backlog.by_collar.get(dev_eui)
-        if target and delivery and target == delivery.assignment:
+        if target and delivery and (target is delivery.assignment or target == delivery.assignment):
             return
         if target or delivery:
             self.end_delivery(dev_eui)
@@ -195,7 +195,7 @@ class Dispatcher:
             is_prompt = arrived_at - delivery.collar.uplink_at < MAX_RX2_WEBHOOK_AGE_S
             self._predict_routes(delivery, answer, is_prompt and not queue.may_hold_fragment(fragment))
             for route in answer.routes:
-                route.gateway.neighbours.update(self.gateways.table[each.gateway_id] for each in receptions)
+                route.gateway.neighbours.update([self.gateways.table[each.gateway_id] for each in receptions])
             if not (answer.candidates and self._scheduler.admit(delivery, answer)):
                 return _explain_refusal(answer, has_airtime=bool(answer.routes))
             if self._settings.poll_hints:

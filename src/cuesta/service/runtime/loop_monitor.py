@@ -1,9 +1,10 @@
 """Detects that the node is overloaded, or that it was paused."""
 
+import os
 import time
 from collections.abc import Callable
+from functools import cache
 from math import inf, nan
-from pathlib import Path
 from typing import NamedTuple
 
 from cuesta.service.logs import logger
@@ -14,6 +15,7 @@ _MIN_PAUSE_S = SILENCE_TIMEOUT_S - HEARTBEAT_INTERVAL_S
 _MAX_BUSY_STALL_S = 5.0  # After a longer stall, a client can have given up.
 # A mean covers about half a second.
 _SAMPLE_WEIGHT = 0.1
+_MAX_STATISTICS_BYTES = 128
 
 
 class Pause(NamedTuple):
@@ -27,10 +29,16 @@ class Pause(NamedTuple):
 NO_PAUSE = Pause(-inf, -inf)
 
 
+@cache  # Opening the file costs five times as much as reading it.
+def _open_scheduler_statistics(process_id: int) -> int:
+    return os.open("/proc/self/schedstat", os.O_RDONLY)
+
+
 def _read_runnable_time_s() -> float:
     """Return the time for which the main thread has run, or has waited for a CPU."""
     try:
-        return sum(map(int, Path("/proc/self/schedstat").read_bytes().split()[:2])) / 1e9
+        content = os.pread(_open_scheduler_statistics(os.getpid()), _MAX_STATISTICS_BYTES, 0)
+        return sum(map(int, content.split()[:2])) / 1e9
     except OSError:
         return nan
 
