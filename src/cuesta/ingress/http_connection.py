@@ -38,17 +38,21 @@ class HttpConnection:
     """Hands on one request at a time, so pipelined requests are answered in order.
 
     While it is open, it is registered with `epoll` and is in `connections`, under its file descriptor.
+    If `on_idle` is set, it is called after each response that leaves no request in progress.
     """
 
     def __init__(
         self,
         client_socket: socket.socket,
+        key: int,
         epoll: select.epoll,
         connections: dict[int, "HttpConnection"],
         handle_request: RequestHandler,
     ) -> None:
         self.deadline = time.monotonic() + KEEP_ALIVE_TIMEOUT_S
-        self._socket = client_socket
+        self.socket = client_socket
+        self.key = key  # See `WorkerGroup.select_worker`.
+        self.on_idle: Callable[[HttpConnection], None] | None = None
         self._epoll = epoll
         self._connections = connections
         self._handle_request = handle_request
@@ -69,7 +73,7 @@ class HttpConnection:
     def read_requests(self) -> None:
         """Call when the socket is readable."""
         try:
-            data = self._socket.recv(_MAX_READ_BYTES, _DONT_WAIT)
+            data = self.socket.recv(_MAX_READ_BYTES, _DONT_WAIT)
         except BlockingIOError:
             return
         except OSError:
@@ -103,8 +107,9 @@ class HttpConnection:
     def close(self) -> None:
         if not self._is_closed:
             self._is_closed = True
-            del self._connections[self._socket.fileno()]
-            self._socket.close()  # This also removes it from the epoll set.
+            del self._connections[self.socket.fileno()]
+            self._epoll.unregister(self.socket)  # Closing would not, if another process has the socket.
+            self.socket.close()
             # The parser refers back to this object. It may be running now, so it is released later.
             asyncio.get_running_loop().call_soon(vars(self).pop, "_parser", None)
 
@@ -145,7 +150,7 @@ class HttpConnection:
         if self._is_closed:
             return
         if len(requests) > 1:
-            self._epoll.modify(self._socket, 0)
+            self._epoll.modify(self.socket, 0)
         if was_idle and requests:
             if starts_request:
                 _known_heads.add_request(data, requests[0])
@@ -178,15 +183,19 @@ class HttpConnection:
             self.close()
             return
         self._send_data(response)
-        if requests and not self._is_closed:
+        if self._is_closed:
+            return
+        if requests:
             if len(requests) == 1:
-                self._epoll.modify(self._socket, select.EPOLLIN)
+                self._epoll.modify(self.socket, select.EPOLLIN)
             asyncio.get_running_loop().call_soon(self._start_request)
+        elif self.on_idle and self._is_between_requests:
+            self.on_idle(self)
 
     def _send_data(self, data: bytes) -> None:
         """Responses are short, so the kernel's buffer fills only if the client reads none of them."""
         try:
-            if self._socket.send(data, _DONT_WAIT) < len(data):
+            if self.socket.send(data, _DONT_WAIT) < len(data):
                 self.close()
         except OSError:
             self.close()

@@ -6,12 +6,14 @@ their own epoll set, which the event loop watches only while no request arrives.
 """
 
 import asyncio
+import random
 import select
 import socket
 import time
 from collections.abc import Callable
 
 from cuesta.ingress.http_connection import HttpConnection, RequestHandler
+from cuesta.ingress.worker_group import LOAD_WINDOW_S, WorkerGroup
 from cuesta.service.logs import logger
 from cuesta.service.overload import LISTEN_QUEUE_LENGTH, TICK_INTERVAL_S
 
@@ -19,13 +21,25 @@ from cuesta.service.overload import LISTEN_QUEUE_LENGTH, TICK_INTERVAL_S
 # a flood.
 _MAX_BATCH_SIZE = 256
 _EXPIRY_INTERVAL_S = 1.0
+_KEY_RANDOM_BITS = 16
 _ITERATIONS_PER_BATCH = 2  # The event loop needs these to send a batch, and to read the nodes' responses.
 
 
 class HttpServer:
     def __init__(
-        self, listener: socket.socket, handle_request: RequestHandler, get_batch_interval: Callable[[], float]
+        self,
+        listener: socket.socket,
+        handle_request: RequestHandler,
+        get_batch_interval: Callable[[], float],
+        group: WorkerGroup,
+        worker_index: int,
     ) -> None:
+        self._group = group
+        self._worker_index = worker_index
+        self._receiver = group.get_receiver(worker_index)
+        self._active_count = group.active_count  # The `on_idle` of each connection reflects this value.
+        self._window_started_at = time.monotonic()
+        self._waiting_time_s = 0.0  # This covers the time since `_window_started_at`.
         self._listener = listener
         self._handle_request = handle_request
         self._get_batch_interval = get_batch_interval
@@ -39,6 +53,7 @@ class HttpServer:
         self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)  # Connections inherit this.
         self._listener.listen(LISTEN_QUEUE_LENGTH)
         self._epoll.register(self._listener, select.EPOLLIN)
+        self._epoll.register(self._receiver, select.EPOLLIN)
         async with asyncio.TaskGroup() as tasks:
             reading = tasks.create_task(self._read_batches())
             expiry = tasks.create_task(self._close_expired_connections())
@@ -50,6 +65,9 @@ class HttpServer:
     async def _drain_connections(self) -> None:
         self._accept_connections()
         self._listener.close()
+        self._group.stop_receiving(self._worker_index)
+        self._epoll.unregister(self._receiver)
+        self._receive_connections()
         for connection in list(self._connections.values()):
             connection.drain()
         while self._connections:  # noqa: ASYNC110 - An event would add work to every connection.
@@ -57,12 +75,15 @@ class HttpServer:
 
     async def _read_batches(self) -> None:
         while True:
+            self._balance_workers()
             events = self._epoll.poll(0, _MAX_BATCH_SIZE)
             for descriptor, _ in events:
                 if connection := self._connections.get(descriptor):
                     connection.read_requests()
                 elif descriptor == self._listener.fileno():
                     self._accept_connections()
+                elif descriptor == self._receiver.fileno():
+                    self._receive_connections()
             if len(events) == _MAX_BATCH_SIZE:
                 await asyncio.sleep(0)
             elif events:
@@ -73,10 +94,12 @@ class HttpServer:
     async def _wait_for_request(self) -> None:
         is_readable = asyncio.Event()
         self._loop.add_reader(self._epoll, is_readable.set)
+        started_at = time.monotonic()
         try:
             await is_readable.wait()
         finally:
             self._loop.remove_reader(self._epoll)
+        self._waiting_time_s += time.monotonic() - started_at
 
     async def _wait_for_next_batch(self) -> None:
         """Block the whole process, so that the nodes' responses are read and answered with a batch too.
@@ -87,8 +110,37 @@ class HttpServer:
         batch_time = (time.monotonic() // interval_s + 1) * interval_s if interval_s else 0.0
         for _ in range(_ITERATIONS_PER_BATCH):
             await asyncio.sleep(0)
-        if (delay_s := batch_time - time.monotonic()) > 0:
-            time.sleep(delay_s)  # noqa: ASYNC251
+        if (now := time.monotonic()) < batch_time:
+            time.sleep(batch_time - now)  # noqa: ASYNC251
+            self._waiting_time_s += time.monotonic() - now
+
+    def _balance_workers(self) -> None:
+        now = time.monotonic()
+        if (elapsed_s := now - self._window_started_at) > LOAD_WINDOW_S:
+            self._group.record_load(self._worker_index, 1 - self._waiting_time_s / elapsed_s, now)
+            self._window_started_at, self._waiting_time_s = now, 0.0
+        if self._active_count != self._group.active_count:
+            self._active_count = self._group.active_count
+            for connection in self._connections.values():
+                self._check_worker(connection)
+
+    def _check_worker(self, connection: HttpConnection) -> None:
+        is_own = self._group.select_worker(connection.key) == self._worker_index
+        connection.on_idle = None if is_own else self._send_connection
+
+    def _send_connection(self, connection: HttpConnection) -> None:
+        index = self._group.select_worker(connection.key)
+        if self._group.send_connection(index, connection.socket, connection.key):
+            connection.close()
+
+    def _receive_connections(self) -> None:
+        for client_socket, key in self._group.receive_connections(self._worker_index):
+            self._add_connection(client_socket, key)
+
+    def _add_connection(self, client_socket: socket.socket, key: int) -> None:
+        self._check_worker(
+            HttpConnection(client_socket, key, self._epoll, self._connections, self._handle_request)
+        )
 
     def _accept_connections(self) -> None:
         for _ in range(LISTEN_QUEUE_LENGTH):
@@ -101,7 +153,8 @@ class HttpServer:
                 self._epoll.modify(self._listener, 0)
                 self._loop.call_later(_EXPIRY_INTERVAL_S, self._resume_accepting)
                 return
-            HttpConnection(client_socket, self._epoll, self._connections, self._handle_request)
+            key = random.getrandbits(_KEY_RANDOM_BITS) * self._group.worker_count + self._worker_index
+            self._add_connection(client_socket, key)
 
     def _resume_accepting(self) -> None:
         if self._listener.fileno() >= 0:

@@ -21,6 +21,7 @@ from cuesta.deploy.files import read_environment
 from cuesta.ingress.http_server import HttpServer
 from cuesta.ingress.router import IngressRouter
 from cuesta.ingress.routes import IngressRoutes
+from cuesta.ingress.worker_group import WorkerGroup
 from cuesta.integrations.dialect import Dialect
 from cuesta.service.connections.outbound import ConnectionSettings
 from cuesta.service.http.listening import bind_socket
@@ -56,10 +57,12 @@ def bind_sockets(settings: IngressSettings) -> list[socket.socket]:
 def run_ingress(settings: IngressSettings, sockets: list[socket.socket]) -> bool:
     """Return whether every worker has exited normally. The exit of one worker stops the others."""
     classifier = Classifier()
+    group = WorkerGroup(len(sockets))
     gc.freeze()
     context = multiprocessing.get_context("fork")
     workers = [
-        context.Process(target=_run_worker, args=(settings, classifier, each, sockets)) for each in sockets
+        context.Process(target=_run_worker, args=(settings, classifier, group, index, sockets))
+        for index in range(len(sockets))
     ]
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])  # Each process first sets its handler.
     for worker in workers:
@@ -90,16 +93,19 @@ def run_ingress(settings: IngressSettings, sockets: list[socket.socket]) -> bool
 def _run_worker(
     settings: IngressSettings,
     classifier: Classifier,
-    listener: socket.socket,
-    all_listeners: list[socket.socket],
+    group: WorkerGroup,
+    index: int,
+    listeners: list[socket.socket],
 ) -> None:
-    for other in set(all_listeners) - {listener}:
+    for other in set(listeners) - {listeners[index]}:
         other.close()
     gc.set_threshold(_YOUNG_COLLECTION_THRESHOLD)
-    uvloop.run(_serve_webhooks(settings, classifier, listener))
+    uvloop.run(_serve_webhooks(settings, classifier, group, index, listeners[index]))
 
 
-async def _serve_webhooks(settings: IngressSettings, classifier: Classifier, listener: socket.socket) -> None:
+async def _serve_webhooks(
+    settings: IngressSettings, classifier: Classifier, group: WorkerGroup, index: int, listener: socket.socket
+) -> None:
     loop = asyncio.get_running_loop()
     should_exit = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
@@ -113,7 +119,8 @@ async def _serve_webhooks(settings: IngressSettings, classifier: Classifier, lis
     loop.add_signal_handler(signal.SIGHUP, _reload_tokens, settings, endpoint)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])
     router.start_connections()
-    server = HttpServer(listener, IngressRoutes(endpoint, router).handle_request, router.get_batch_interval)
+    handle_request = IngressRoutes(endpoint, router).handle_request
+    server = HttpServer(listener, handle_request, router.get_batch_interval, group, index)
     await server.serve_until(should_exit)
     await router.tasks.aclose()
 

@@ -18,9 +18,7 @@ from cuesta.service.connections.outbound import ConnectionSettings
 from cuesta.service.logs import LogLevel, configure_logging
 from cuesta.service.settings import NODE_ADDRESS_PATTERN, AcceptedTokens, format_address, validate_token
 
-# More processes survive a larger flood, but each exchanges its own messages with every node. One process
-# serves about 15,000 webhooks a second (journal/transport-cost.md).
-_CPUS_PER_WORKER = 6
+_CPUS_PER_WORKER = 3  # More processes survive a larger flood. Only those that the load needs are active.
 _MAX_DEFAULT_WORKER_COUNT = 8
 
 
@@ -38,7 +36,7 @@ def serve_ingress(
     port: Annotated[int, build_option("INGRESS_PORT", "The port to listen on.", min=1, max=65535)] = 8480,
     workers: Annotated[
         int | None,
-        build_option("INGRESS_WORKERS", "Processes; default: one per 6 CPUs, up to 8.", min=1, max=64),
+        build_option("INGRESS_WORKERS", "Processes; default: one per 3 CPUs, up to 8.", min=1, max=64),
     ] = None,
     node_authority: Annotated[
         Path | None, build_option("NODE_AUTHORITY", "The nodes' authority.crt, if they use TLS.")
