@@ -454,7 +454,7 @@ def test_a_release_discounts_recent_uplinks_of_devices_that_the_records_show_to_
 def run_random_reads(seed):
     """Return the airtime and the device's state after each of a random sequence of events."""
     generator = random.Random(seed)
-    driver = Driver(*[Assignment(1, create_paddock())][: seed % 2])
+    driver = Driver(*[Assignment(1, create_paddock(1))][: seed % 2])
     driver.send_uplink(frame_gap=0)
     counter = 0
     states = []
