@@ -3,6 +3,7 @@
 import asyncio
 import random
 import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -162,3 +163,16 @@ async def test_webhooks_that_have_waited_for_a_tick_join_the_queue():
     assert admission.add_ready_webhooks(build_webhooks(3, 0, time.monotonic() - 2 * overload.TICK_INTERVAL_S))
     admission.adjust_pace()
     assert admission.queue.length == 3
+
+
+@pytest.mark.parametrize(("sender_count", "expected_s"), [(0, 0.006), (2, 0.006), (4, 0.012), (12, 0.02)])
+async def test_the_batch_interval_grows_with_the_rate_and_the_senders(monkeypatch, sender_count, expected_s):
+    clock = SimpleNamespace(monotonic=lambda: 0.0)
+    monkeypatch.setattr("cuesta.node.webhooks.admission.time", clock)
+    admission = Admission(len, OutcomeCounts(), 0.02)
+    add_webhooks(admission, 500)
+    admission.senders.update(range(sender_count))
+    await asyncio.sleep(0)
+    clock.monotonic = lambda: 1.0
+    admission.adjust_pace()
+    assert admission.batch_interval_s == expected_s

@@ -44,10 +44,12 @@ class _Connection:
         self._send_timer: asyncio.TimerHandle | None = None
 
     def admit_webhooks(self, request: Request, now: float) -> None:
-        if request.webhooks and now - request.echoed_time > SILENCE_TIMEOUT_S:
+        if now - request.echoed_time > SILENCE_TIMEOUT_S:
             self._return_webhooks(len(request.webhooks))
             return
         answer_webhook, is_peer = self._answer_webhook, self.is_peer
+        if not is_peer:
+            self._admission.senders.add(self)
         webhooks = [
             Webhook(ranch_id, event, priority, partial(answer_webhook, number), now, is_peer, None, 0, source)
             for number, (ranch_id, priority, event, source) in enumerate(
@@ -55,8 +57,9 @@ class _Connection:
             )
         ]
         self._received_count += len(webhooks)
-        if webhooks and self._admission.add_ready_webhooks(webhooks):
+        if self._admission.add_ready_webhooks(webhooks):
             self._dequeued_count += len(webhooks)
+            # The response follows the webhook that is handled last.
             min(reversed(webhooks), key=get_priority).on_dequeue = self.has_output.set
             return
         for webhook in webhooks:
@@ -183,7 +186,8 @@ class InboundConnections:
     def _handle_request(self, connection: _Connection, request: Request) -> None:
         now = time.monotonic()
         self._record_news(request)
-        connection.admit_webhooks(request, now)
+        if request.webhooks:
+            connection.admit_webhooks(request, now)
         for call in request.calls:
             self._tasks.start(self._run_call(connection, call))
         if request.is_shedding:

@@ -18,6 +18,8 @@ from cuesta.service.webhooks.webhook import Webhook, get_priority
 # The first webhooks of a batch find the processor's caches cold, and cost twice as much as the later ones.
 # That matters in proportion to the rate, so senders collect webhooks for 12 ms per 1,000 a second.
 _BATCH_INTERVAL_PER_RATE = 1.2e-5
+# Each process of an ingress sends its own message, so beyond this many the interval grows with their number.
+_BASE_SENDER_COUNT = 2
 _RATE_WINDOW_S = 0.25
 _CREDIT_INCREMENT = 8
 _CREDIT_REDUCTION_FACTOR = 0.75
@@ -34,6 +36,7 @@ class Admission:
     ) -> None:
         self.credit = overload.MAX_CREDIT
         self.batch_interval_s = 0.0
+        self.senders: set[object] = set()  # The ingress connections that have had webhooks in this window.
         refusal = overload.build_overload_error("the node is behind, and has more urgent webhooks")
         self._refuse_webhook = partial(outcomes.refuse_webhook, refusal)
         self.queue = WebhookQueue(self._shed_webhook)
@@ -73,7 +76,9 @@ class Admission:
         self._window_count += self._handled_count
         self._handled_count, self._min_queue_length = 0, self.queue.length
         if (elapsed_s := now - self._window_started_at) > _RATE_WINDOW_S:
-            interval_s = round(_BATCH_INTERVAL_PER_RATE * self._window_count / elapsed_s, 3)
+            sender_factor = max(len(self.senders) / _BASE_SENDER_COUNT, 1.0)
+            interval_s = round(_BATCH_INTERVAL_PER_RATE * self._window_count / elapsed_s * sender_factor, 3)
+            self.senders.clear()
             self.batch_interval_s = min(inf if is_overloaded else interval_s, self._max_batch_interval_s)
             self._window_count = 0
             self._window_started_at = now

@@ -48,6 +48,7 @@ class Gateway:
         # This is the time of the latest uplink that the gateway could have answered with a unicast fragment.
         self.fragment_needed_at = 0.0
         self.location: Location | None = None
+        self.has_gps_time = False  # This copy of its clock's value spares most uplinks three cache misses.
         self.frame_gap = RecentMean()
         self.pending_fragment_count = 0  # This counts the fragments of all ranches.
         # These gateways have heard an uplink that this one could answer.
@@ -227,7 +228,9 @@ class RanchGateways(dict[str, GatewayLink]):
                     self.table.heard_link_count += 1
                 link.last_seen_at = gateway.last_seen_at = now
                 gateway.location = reception.location
-                gateway.group_frames.clock.record_reception(reception, now)
+                if reception.context or reception.has_gps_time != gateway.has_gps_time:
+                    gateway.group_frames.clock.record_reception(reception, now)
+                    gateway.has_gps_time = reception.has_gps_time
         if receptions:
             link = self[receptions[0].gateway_id]
             link.last_preferred_at = now
