@@ -26,7 +26,7 @@ def encode_uplink_bodies(
     frame: DataFrame,
     channel: Channel,
     groups: ReceptionGroups,
-    has_gps_time: bool = False,
+    gps_time: float | None = None,
 ) -> list[bytes]:
     event = _build_event(application_id, dev_eui, time, channel) | {
         "deduplicationId": _UUID,
@@ -40,8 +40,8 @@ def encode_uplink_bodies(
     if frame.payload:
         event |= {"fPort": frame.payload.port, "data": frame.payload.data}
     common_fields = _RECEPTION_FIELDS
-    if has_gps_time:
-        common_fields = common_fields | {"timeSinceGpsEpoch": f"{convert_unix_to_gps_s(time):.3f}s"}
+    if gps_time is not None:
+        common_fields = common_fields | {"timeSinceGpsEpoch": f"{convert_unix_to_gps_s(gps_time):.3f}s"}
     bodies = []
     for receptions in groups:
         event["rxInfo"] = [

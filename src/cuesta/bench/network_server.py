@@ -10,7 +10,7 @@ from cuesta.bench import chirpstack_bodies, tts_bodies
 from cuesta.bench.fleet import Device, Gateway
 from cuesta.bench.plan import Traffic
 from cuesta.integrations.dialect import Dialect
-from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
+from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s, compute_uplink_airtime_s
 from cuesta.lorawan.regions import EU868, Channel
 from cuesta.lorawan.sensitivity import REQUIRED_SNR_DB
 from cuesta.simulator.world.mac import ApplicationPayload
@@ -52,6 +52,7 @@ class NetworkServer:
         receptions = [(gateway.eui, NOISE_FLOOR_DBM + round(snr_db), snr_db) for gateway, snr_db in pairs]
         groups = [receptions] if self._traffic.is_deduplicated else [[reception] for reception in receptions]
         frame = DataFrame(0, device.frame_counter, ApplicationPayload(device.collar.report_port, payload))
+        ended_at = now + compute_uplink_airtime_s(len(payload), channel.data_rate)
         bodies = self._encode_uplinks(
             herd.ranch.ranch_id,
             device.collar.dev_eui,
@@ -59,7 +60,7 @@ class NetworkServer:
             frame,
             channel,
             groups,
-            has_gps_time=self._traffic.group_fraction > 0,
+            gps_time=ended_at if self._traffic.group_fraction else None,
         )
         return self._build_target(device, "up"), bodies
 

@@ -29,9 +29,9 @@ def encode_uplink_bodies(
     frame: DataFrame,
     channel: Channel,
     groups: ReceptionGroups,
-    has_gps_time: bool = False,
+    gps_time: float | None = None,
 ) -> list[bytes]:
-    gps_time = datetime.fromtimestamp(time, UTC) if has_gps_time else None
+    gps_datetime = None if gps_time is None else datetime.fromtimestamp(gps_time, UTC)
     metadata = [
         [
             RxMetadata(
@@ -40,7 +40,7 @@ def encode_uplink_bodies(
                 rssi_dbm,
                 snr_db,
                 _LOCATION,
-                gps_time=gps_time,
+                gps_time=gps_datetime,
             )
             for gateway_id, rssi_dbm, snr_db in receptions
         ]
