@@ -15,6 +15,7 @@ from cuesta.simulator.world.edit_plan import plan_edits
 from cuesta.simulator.world.layout import build_layout
 from tests.reconciler.counted_escape_world import COUNTED_FAULTS, CountedEscapeWorld
 from tests.reconciler.escape_world import FAULTS, FENCE, EscapeWorld
+from tests.reconciler.harness import Ranch
 from tests.support.world import load_small_scenario
 
 SCENARIOS = {
@@ -37,6 +38,24 @@ SCENARIOS = {
 }
 _handle_event = RanchReconciler.handle_event
 _handle_routine_uplink = RanchReconciler._handle_routine_uplink
+
+
+def reload_contact(reconciler, contact):
+    """Load the record as the store has it after `contact`. A node does so after each collar's first."""
+    collar = reconciler._collars[contact.dev_eui]
+    if reconciler.awaits_first_contact(contact.dev_eui) and int(contact.seen_at) % 2:
+        reconciler.resolve_first_contact(contact)
+    elif reconciler.awaits_first_contact(contact.dev_eui) or int(contact.seen_at) % 3 == 0:
+        record = structs.replace(
+            collar.record,
+            last_seen_at=contact.seen_at,
+            uplink_order=contact.uplink_order,
+            gateway_id=contact.gateway_id,
+            capabilities=collar.announced_capabilities,
+            reported_version=collar.active_version,
+            has_valid_time=not collar.status or collar.status.has_valid_time,
+        )
+        reconciler.update_collar(record)
 
 
 def record_run(monkeypatch, run, drains_contacts, has_short_path):
@@ -68,7 +87,8 @@ def record_run(monkeypatch, run, drains_contacts, has_short_path):
                 }
             )
         if drains_contacts:
-            reconciler.drain_contacts()
+            for contact in reconciler.drain_contacts():
+                reload_contact(reconciler, contact)
         return commands
 
     monkeypatch.setattr(RanchReconciler, "handle_event", handle_event)
@@ -146,3 +166,18 @@ def test_both_paths_agree_in_a_simulated_cell(monkeypatch, overrides, group_frac
         finish_run(CellRun(scenario, build_layout(scenario)[0], edits, settings), scenario, edits)
 
     assert compare_paths(monkeypatch, run_cell, drains_contacts=True) > 0.05
+
+
+@pytest.mark.parametrize(("changes", "expected_count"), [({}, 1), ({"has_wrong_clock": True}, 0)])
+def test_a_reload_of_only_the_first_contact_keeps_the_short_path(monkeypatch, changes, expected_count):
+    def send_two_reports():
+        ranch = Ranch()
+        collar = ranch.add_collar(capabilities=REFERENCE_CAPABILITIES)
+        ranch.request_payload(collar)
+        [contact] = ranch.reconciler.drain_contacts()
+        record = ranch.reconciler._collars[collar.dev_eui].record
+        ranch.reconciler.update_collar(structs.replace(record, last_seen_at=contact.seen_at, **changes))
+        ranch.request_payload(collar, after_s=300)
+
+    _, routine_count = record_run(monkeypatch, send_two_reports, drains_contacts=False, has_short_path=True)
+    assert routine_count == expected_count

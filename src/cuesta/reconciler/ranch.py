@@ -285,7 +285,10 @@ class RanchReconciler:
 
     def resolve_first_contact(self, contact: Contact) -> None:
         if collar := self._collars.get(contact.dev_eui):
+            is_settled = collar.settled_record is collar.record
             collar.record = structs.replace(collar.record, last_seen_at=contact.seen_at)
+            if is_settled:  # That does not depend on `last_seen_at`.
+                collar.settled_record = collar.record
 
     def drain_contacts(self, routine_fraction: float = 1.0) -> list[Contact]:
         """Return, once, the latest contact of each collar that `UnsavedContacts.take_collars` selects."""
