@@ -1,7 +1,7 @@
 """Gateways as a node knows them. All of its ranches share them, and they outlive a reload of any."""
 
 from collections.abc import Callable, Sequence
-from math import inf
+from math import exp, factorial, inf
 from typing import Any
 from weakref import WeakValueDictionary
 
@@ -17,7 +17,7 @@ from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.airtime.transmit_schedule import Frame, TransmitSchedule
 from cuesta.reconciler.links.recent_mean import RecentMean
 from cuesta.reconciler.links.survey import MAX_LOSS_RUN
-from cuesta.reconciler.scheduling.expected_uplinks import ExpectedUplinks
+from cuesta.reconciler.scheduling.expected_uplinks import IDLE_INTERVAL_S, ExpectedUplinks
 from cuesta.reconciler.settings import DeliverySettings
 
 _IDLE_SHARE = 2 / 3
@@ -111,6 +111,19 @@ class Gateway:
         limit = self.downlink_limit
         return limit if limit == inf else limit - self.schedule.count_busiest_minute(time)
 
+    def estimate_slot_cost_s(self, time: float, now: float) -> float:
+        """Return the waiting that one more frame at `time` is expected to cause to idle unicast collars."""
+        arrival_count = blocked_count = 0.0
+        until = time + MINUTE_S
+        for uplink in self.expected_uplinks.list_uplinks(now, until) if self.downlink_limit < inf else ():
+            if uplink.is_idle:
+                probability = uplink.compute_arrival_probability(now, until)
+                arrival_time = (max(uplink.earliest_at, now) + min(uplink.latest_at, until)) / 2
+                spare_count = int(self.get_free_frame_count(arrival_time)) - 1
+                blocked_count += probability * _compute_poisson_tail(arrival_count, spare_count)
+                arrival_count += probability
+        return IDLE_INTERVAL_S * min(blocked_count, 1.0)
+
     def is_reserved_for_groups(self, time: float) -> bool:
         """Return whether the gateway is full only by group frames that the network server lacks yet."""
         return (
@@ -134,6 +147,10 @@ class Gateway:
             account = AirtimeAccount(self.gateway_id, sub_band, *self._get_account_rules())
             self.accounts[sub_band] = account
         return account
+
+
+def _compute_poisson_tail(mean: float, min_count: int) -> float:
+    return 1 - exp(-mean) * sum(mean**count / factorial(count) for count in range(min_count))
 
 
 class GatewayTable(dict[str, Gateway]):

@@ -48,6 +48,9 @@ class GroupFrames:
             and not gateway.schedule.breaks_off_time(frame.frame, off_time_factor)
         )
 
+    def estimate_cost_s(self, gateway_id: str, transmit_at: float, now: float) -> float:
+        return self._gateways.table[gateway_id].estimate_slot_cost_s(transmit_at - self._rx1_delay_s, now)
+
     def has_interference(
         self, gateway_id: str, window: Window, transmit_at: float, payload_bytes: int
     ) -> bool:

@@ -138,9 +138,7 @@ class GroupCoordinator:
         """Return None unless group frames will serve `delivery`."""
         collar = delivery.collar
         member = self.roster.find_joined_member(collar)
-        if not (
-            member and member.has_heard_group(collar) and can_share_body(delivery) and self._is_enabled(now)
-        ):
+        if not (member and can_share_body(delivery) and self._is_enabled(now)):
             return None
         progress = collar.group_progress
         round_step = 1 if progress or collar.progress.state is TransferState.RECEIVING else ROUNDS_PER_CYCLE

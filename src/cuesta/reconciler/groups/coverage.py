@@ -120,11 +120,23 @@ class GroupLinks:
     ) -> "Coverage":
         return Coverage(self._get_window(group), collars, self._list_gateway_ids(collars, now))
 
-    def build_frame_coverage(self, collars: Sequence[CollarState], now: float, group: Group) -> "Coverage":
-        """Like `build_coverage`, but also count the frames that a gateway would send at the wrong time."""
+    def build_frame_coverage(
+        self, collars: Sequence[CollarState], now: float, group: Group, burst_at: float
+    ) -> "Coverage":
+        """Like `build_coverage`, but also count the frames that a gateway would send at the wrong time.
+
+        Many members have reported since `burst_at`. A gateway that has heard nothing since then is probably
+        offline, unless that holds for all. The members that only it heard still name it in their receptions.
+        """
+        gateway_ids = self._list_gateway_ids(collars, now)
+        since = burst_at - _MAX_TIMESTAMP_ERROR_S
+        online_ids = {each for each in gateway_ids if self.gateways[each].last_seen_at >= since}
+        for collar in collars if len(online_ids) < len(gateway_ids) else ():
+            if collar.uplink_at >= since:  # A later copy of an uplink leaves `last_seen_at` unchanged.
+                online_ids.update(reception.gateway_id for reception in collar.receptions)
         accuracies = {
             gateway_id: accuracy
-            for gateway_id in self._list_gateway_ids(collars, now)
+            for gateway_id in [each for each in gateway_ids if each in online_ids] or gateway_ids
             if (accuracy := self.predict_accuracy(gateway_id, group, now))
         }
         return Coverage(self._get_window(group), collars, list(accuracies), accuracies)

@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 from functools import cache
 from itertools import islice
+from math import comb
 
 from msgspec import Struct
 
@@ -27,6 +28,8 @@ UNHEARD_WEIGHT = 0.7
 UNICAST_LOSS = 0.15  # The probability that a member whose uplink got an answer still opens the group windows.
 MISS_WEIGHT = 0.5  # Each miss beyond MAX_MISS_COUNT multiplies the value of a frame by this factor.
 MAX_PROMPT_COUNT = 2
+ACKNOWLEDGEMENT_COUNT = 2  # A repeated receipt costs no downlink, unlike the prompt that it saves.
+TYPICAL_LOSS = 0.1  # The share of frames that are lost although their signal is strong enough.
 # Slower bursts fill the channels, so repeated receipts would collide with more than they recover.
 MAX_PROMPTED_SPREADING_FACTOR = 10
 MAX_UNICAST_MEMBER_COUNT = 2  # For so few members, unicast is both shorter and cheaper.
@@ -50,6 +53,7 @@ class GroupDemand:
         self._deliveries = deliveries
         is_fast = state.group.schedule.slot_spreading_factor <= MAX_PROMPTED_SPREADING_FACTOR
         self._max_prompt_count = MAX_PROMPT_COUNT if is_fast else 0
+        self._acknowledgement_count = ACKNOWLEDGEMENT_COUNT if is_fast else 1
         self._messages = GroupMessages(state, roster, deliveries)
         self._transfers: dict[str, MemberTransfer] = {}  # The key is the DevEUI.
 
@@ -58,7 +62,7 @@ class GroupDemand:
         delivery = self._deliveries.get(member.dev_eui)
         if not (
             delivery
-            and member.has_heard_group(delivery.collar)
+            and member.has_joined(delivery.collar)
             and now - delivery.collar.uplink_at < _MAX_SILENCE_S
             and can_share_body(delivery)
         ):
@@ -100,14 +104,11 @@ class GroupDemand:
             if not transfer.has_failed and (probability := self._predict_listening(transfer, round_index))
         ]
         self._select_messages([transfer for transfer, _ in listeners], round_index)
-        needs = []
-        for transfer, probability in listeners:
-            if transfer.message:
-                needs_data = self.count_missing_fragments(transfer) > 0
-                is_idle = not (needs_data and (transfer.is_polling or transfer.sent_rounds))
-                probability *= MISS_WEIGHT ** max(transfer.miss_count - MAX_MISS_COUNT, 0)
-                needs.append(Need(transfer, transfer.message, probability, is_idle, needs_data))
-        return needs
+        return [
+            self._build_need(transfer, transfer.message, probability, round_index)
+            for transfer, probability in listeners
+            if transfer.message
+        ]
 
     def filter_needs(self, needs: list[Need], now: float) -> list[Need]:
         """Omit the needs whose delivery or message an edit has superseded since the burst."""
@@ -117,6 +118,27 @@ class GroupDemand:
             for need in needs
             if self.find_transfer(need.transfer.member, now) is need.transfer and is_current(need.message)
         ]
+
+    def _build_need(
+        self, transfer: MemberTransfer, message: OutgoingMessage, probability: float, round_index: int
+    ) -> Need:
+        probability *= MISS_WEIGHT ** max(transfer.miss_count - MAX_MISS_COUNT, 0)
+        if self.count_missing_fragments(transfer) > 0:
+            return Need(transfer, message, probability, not (transfer.is_polling or transfer.sent_rounds))
+        # The member was sent every fragment, and has not been heard since.
+        required_count = message.divided.fragment_count - transfer.held_count
+        last_round = max([sorted(transfer.sent_rounds)[required_count - 1], *transfer.prompted_rounds])
+        is_last_report = round_index == last_round + message.acknowledgement_count or (
+            round_index % ROUNDS_PER_CYCLE == 0 and round_index > last_round + message.acknowledgement_count
+        )
+        if is_last_report and len(transfer.prompted_rounds) < self._max_prompt_count:
+            return Need(transfer, message, probability, is_idle=True, needs_data=False)
+        sent_count = len(transfer.sent_rounds)
+        unfinished_probability = sum(
+            comb(sent_count, count) * (1 - TYPICAL_LOSS) ** count * TYPICAL_LOSS ** (sent_count - count)
+            for count in range(required_count)
+        )
+        return Need(transfer, message, probability * unfinished_probability, is_idle=False)
 
     def _predict_listening(self, transfer: MemberTransfer, round_index: int) -> float:
         """Return the probability that the member opens the round's windows, and count an unheard burst."""
@@ -130,10 +152,9 @@ class GroupDemand:
                 missing_count = self.count_missing_fragments(transfer)
                 kept_count = len(transfer.sent_rounds) + missing_count if missing_count <= 0 else 0
                 transfer.sent_rounds = frozenset(sorted(transfer.sent_rounds)[:kept_count])
+                transfer.prompted_rounds = frozenset()
                 transfer.unheard_count = min(transfer.unheard_count, 1)
-        elif not (has_recent_frame or transfer.is_polling) or (
-            self.count_missing_fragments(transfer) <= -self._max_prompt_count
-        ):
+        elif not (transfer.sent_rounds or transfer.is_polling):
             return 0.0
         transfer.unheard_count += 1
         return UNHEARD_WEIGHT**transfer.unheard_count
@@ -167,5 +188,6 @@ class GroupDemand:
             listeners = [(transfer.member, transfer.collar) for transfer in sharing]
             if message := self._messages.create_message(sharing[0].delivery.body_plan, listeners):
                 message.first_round = round_index
+                message.acknowledgement_count = self._acknowledgement_count
                 for transfer in sharing:
                     transfer.select_message(message if message.member_bitmap & transfer.member.bit else None)

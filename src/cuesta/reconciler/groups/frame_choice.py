@@ -4,15 +4,14 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES
+from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PollHint
 from cuesta.protocol.v3.bursts import ROUND_MS
 from cuesta.protocol.v3.group_frames import FRAGMENT_INDEX_COUNT, build_prompt_payload
 from cuesta.reconciler.groups.coverage import Coverage
-from cuesta.reconciler.groups.demand import Need
+from cuesta.reconciler.groups.demand import TYPICAL_LOSS, Need
 from cuesta.reconciler.groups.messages import OutgoingMessage
 from cuesta.reconciler.groups.roster import CYCLE_S
 
-TYPICAL_LOSS = 0.1  # The share of frames that are lost although their signal is strong enough.
 # The share of frames that are lost on a link that has just lost one. Loss comes in bursts.
 REPEATED_LOSS = 0.4
 LOST_RECEIPT_S = 180.0  # A receipt that is not repeated waits about this long for the next idle report.
@@ -55,15 +54,16 @@ def _iterate_choices(message: OutgoingMessage, needs: list[Need], round_index: i
     data_needs = [need for need in needs if need.needs_data]
     prompt_needs = [need for need in needs if not need.needs_data]
     fragment_index = (round_index - message.first_round) % FRAGMENT_INDEX_COUNT
+    hint = PollHint(acknowledgement_count=message.acknowledgement_count)
     if prompt_needs or message.needs_address:
-        payload = message.divided.build_payload(fragment_index, addressed_bitmap=_build_bitmap(needs))
+        payload = message.divided.build_payload(fragment_index, hint, _build_bitmap(needs))
         if len(payload) <= MAX_FRAGMENT_BYTES:
             yield FrameChoice(payload, needs)
             return
     if data_needs:
-        yield FrameChoice(message.divided.build_payload(fragment_index), data_needs)
+        yield FrameChoice(message.divided.build_payload(fragment_index, hint), data_needs)
     if prompt_needs:
-        payload = build_prompt_payload(message.divided.message_id, _build_bitmap(prompt_needs))
+        payload = build_prompt_payload(message.divided.message_id, _build_bitmap(prompt_needs), hint)
         yield FrameChoice(payload, prompt_needs)
 
 

@@ -19,6 +19,7 @@ class MemberTransfer(Struct, gc=False):
     message: OutgoingMessage | None = None
     held_count: int = 0  # The latest report showed this many fragments of `message`.
     sent_rounds: frozenset[int] = frozenset()  # These rounds have had a frame for the member since then.
+    prompted_rounds: frozenset[int] = frozenset()  # Those of them whose frame was addressed to the member.
     unheard_count: int = 0  # The member was expected in this many bursts since then.
     tried_gateway_ids: frozenset[str] = frozenset()  # They have sent a frame since the last progress.
     # The consecutive reports that showed no progress, whatever was sent, and the frames refused meanwhile.
@@ -38,7 +39,10 @@ class MemberTransfer(Struct, gc=False):
 
     @property
     def needs_unicast(self) -> bool:
-        return self.miss_count >= MAX_MISS_COUNT or not self.may_reserve
+        has_missed_test = bool(self.member.failed_gateway_ids) and not self.member.has_heard_group(
+            self.collar
+        )
+        return self.miss_count >= MAX_MISS_COUNT or has_missed_test or not self.may_reserve
 
     @property
     def may_reserve(self) -> bool:
@@ -52,7 +56,8 @@ class MemberTransfer(Struct, gc=False):
 
     def select_message(self, message: OutgoingMessage | None) -> None:
         if message is not self.message:
-            self.message, self.held_count, self.sent_rounds = message, 0, frozenset()
+            self.message, self.held_count = message, 0
+            self.sent_rounds = self.prompted_rounds = frozenset()
 
     def apply_report(self, reported_message: OutgoingMessage | None) -> None:
         """`reported_message` is the one that the report's group progress names, if it is known."""
@@ -72,7 +77,8 @@ class MemberTransfer(Struct, gc=False):
             self.miss_count, self.tried_gateway_ids = 0, frozenset()
         else:
             self.miss_count += self.has_reported
-        self.held_count, self.sent_rounds, self.unheard_count = held_count, frozenset(), 0
+        self.held_count, self.unheard_count = held_count, 0
+        self.sent_rounds = self.prompted_rounds = frozenset()
         self.has_reported = True
         self.delivery.has_group_body = bool(
             progress and progress.has_body and held_count and not self.has_failed

@@ -38,6 +38,7 @@ class OutgoingMessage:
     # Other members listen too. They would collect a frame that is not addressed, and lose their own transfer.
     needs_address: bool
     first_round: int = 0  # Fragment 0 belongs to this round, and each later round has the next index.
+    acknowledgement_count: int = 1  # A member that has finished reports in this many further rounds.
 
 
 def can_share_body(delivery: Delivery) -> bool:

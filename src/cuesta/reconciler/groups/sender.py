@@ -7,11 +7,12 @@ the earlier the more members wait, so that scarce capacity goes to the frames th
 from collections import Counter
 from collections.abc import Sequence
 from itertools import chain
+from math import inf
 from typing import NamedTuple
 
 from cuesta.lorawan.multicast import MIN_LEAD_TIME_S, GatewayTiming, MulticastFrame
 from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PORT
-from cuesta.protocol.v3.bursts import ROUNDS_PER_CYCLE, GroupWindow
+from cuesta.protocol.v3.bursts import ROUND_MS, ROUNDS_PER_CYCLE, GroupWindow
 from cuesta.protocol.v3.group_frames import TEST_FRAME_PAYLOAD
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.group_frames import GroupFrames
@@ -24,11 +25,14 @@ from cuesta.reconciler.groups.roster import GroupState, Member, Roster
 from cuesta.reconciler.links.windows import Window
 
 MIN_GAIN_S = 10.0  # A frame must be expected to save this much waiting.
+# This weighs the waiting that a frame causes to unicast collars (journal/sharing-a-full-gateway.md).
+COST_WEIGHT = 0.5
 MEMBERS_PER_RESERVED_ROUND = 3
 MIN_REPEATED_MEMBER_COUNT = 12  # For so many members, the repetition of a first fragment is reserved too.
 MAX_RESERVED_ROUND_COUNT = 4
 DECISION_LEAD_S = MIN_LEAD_TIME_S + 1.0  # The extra second lets a busy node be late.
 _MAX_BURST_AGE_S = 20.0
+_MIN_LARGE_BURST_COUNT = 4
 
 
 class _SentFrame(NamedTuple):
@@ -64,6 +68,9 @@ class GroupSender:
         self._held_slot: tuple[str | None, GroupWindow] | None = None  # The latest reservation that was due.
         self._last_frame: _SentFrame | None = None
         self._start_round(now)
+        # The start of the latest burst in which enough members reported to show which gateways are online.
+        idle_round = (self._round_index - 1) // ROUNDS_PER_CYCLE * ROUNDS_PER_CYCLE
+        self._large_burst_at = self._schedule.get_start_ms(idle_round) / 1000
 
     @property
     def decision_at(self) -> float:
@@ -145,6 +152,7 @@ class GroupSender:
         for need, probability, sent_rounds in frame.needs:
             need.probability = probability
             need.transfer.sent_rounds = sent_rounds
+            need.transfer.prompted_rounds &= sent_rounds
             need.transfer.miss_count += 1
 
     def _evaluate_burst(self, now: float) -> None:
@@ -155,26 +163,37 @@ class GroupSender:
             ((member.membership.member_index, collar) for member, collar in joined),
         )
         self._needs = self.demand.list_needs(self._round_index, now)
+        is_idle_round = self._round_index % ROUNDS_PER_CYCLE == 0
+        if is_idle_round or sum(need.probability for need in self._needs) >= _MIN_LARGE_BURST_COUNT:
+            self._large_burst_at = self._schedule.get_start_ms(self._round_index) / 1000
         self._untested = [
             (member, collar)
             for member, collar in joined
-            if self._round_index % ROUNDS_PER_CYCLE == 0  # In other rounds, an idle member does not listen.
+            if is_idle_round  # In other rounds, an idle member does not listen.
             and now - collar.uplink_at < _MAX_BURST_AGE_S
             and not member.has_heard_group(collar)
         ]
 
     def _build_coverage(self, now: float) -> Coverage:
         collars = [collar for _, collar in self._roster.iterate_collars(self.state)]
-        return self._links.build_frame_coverage(collars, now, self.state.group)
+        return self._links.build_frame_coverage(collars, now, self.state.group, self._large_burst_at)
 
-    def _rank_gateways(self, collars: Sequence[CollarState], now: float) -> list[str]:
-        """List the gateways that cover most of `collars`, the best first."""
+    def _estimate_cost_s(self, gateway_id: str, window: GroupWindow, now: float) -> float:
+        return COST_WEIGHT * self._frames.estimate_cost_s(gateway_id, window.start_ms / 1000, now)
+
+    def _rank_gateways(self, collars: Sequence[CollarState], window: GroupWindow, now: float) -> list[str]:
+        """List the gateways that cover most of `collars`, the best first. Unicast may need a nearer one."""
         coverage = self._build_coverage(now)
         counts = {
             gateway_id: accuracy * sum(coverage.predict_success(collar, gateway_id) for collar in collars)
             for gateway_id, accuracy in coverage.accuracies.items()
         }
-        return _rank_keys(counts, MIN_COVERED_SUCCESS * len(collars))
+        gains_s = {
+            gateway_id: count * ROUND_MS / 1000 - self._estimate_cost_s(gateway_id, window, now)
+            for gateway_id, count in counts.items()
+            if count >= MIN_COVERED_SUCCESS * len(collars)
+        }
+        return _rank_keys(gains_s, -inf)
 
     def _reserve_window(self, key: tuple[int, int], collars: Sequence[CollarState], now: float) -> bool:
         if reservation := self._reservations.get(key):
@@ -184,7 +203,7 @@ class GroupSender:
         round_index, window_index = key
         window = self.state.group.list_windows(round_index)[window_index]
         if downlink := self._reserve_frame(
-            self._rank_gateways(collars, now), window, MAX_FRAGMENT_BYTES, now
+            self._rank_gateways(collars, window, now), window, MAX_FRAGMENT_BYTES, now
         ):
             self._reservations[key] = downlink
         return downlink is not None
@@ -246,7 +265,7 @@ class GroupSender:
     def _send_test_frame(self, window: GroupWindow, now: float) -> _SentFrame | None:
         if not self._untested:
             return None
-        gateway_ids = self._rank_gateways([collar for _, collar in self._untested], now)
+        gateway_ids = self._rank_gateways([collar for _, collar in self._untested], window, now)
         # The members may have missed a frame because the gateway's time is inexact.
         failure_counts = Counter(
             chain.from_iterable(member.failed_gateway_ids for member, _ in self._untested)
@@ -262,6 +281,7 @@ class GroupSender:
         coverage = self._build_coverage(now)
         gains_s = {
             gateway_id: predict_gain_s(coverage, choice.needs, gateway_id)
+            - self._estimate_cost_s(gateway_id, window, now)
             for gateway_id in coverage.gateway_ids
         }
         frame = self._send_payload(_rank_keys(gains_s, MIN_GAIN_S), window, choice.payload, now)
@@ -271,6 +291,8 @@ class GroupSender:
         for need in choice.needs:
             need.probability *= 1 - predict_arrival(coverage, need, gateway_id)
             need.transfer.sent_rounds |= {self._round_index}
+            if not need.needs_data:
+                need.transfer.prompted_rounds |= {self._round_index}
             need.transfer.tried_gateway_ids |= {gateway_id}
         return frame._replace(needs=needs)
 

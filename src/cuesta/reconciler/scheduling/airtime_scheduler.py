@@ -5,7 +5,7 @@ uplink is refused only if its downlink would probably be lost, or if collars of 
 are expected before the gateway has another slot. journal/scheduler-ablation.md has the gain of each rule.
 """
 
-from math import log
+from math import inf, log
 
 from cuesta.lorawan.duty_cycle import MINUTE_S
 from cuesta.protocol.fragment import PollHint
@@ -40,13 +40,19 @@ class AirtimeScheduler(Scheduler):
         self._router = router
 
     def add_delivery(self, delivery: Delivery) -> None:
-        if delivery.assignment.urgent and delivery.gateway:
-            _expect_uplink(delivery, delivery.gateway, IDLE_INTERVAL_S, 1.0)
+        """Expect the first uplink of a collar that needs unicast. Only an urgent one makes others yield."""
+        status, gateway = delivery.collar.status, delivery.gateway
+        if not gateway or (status and status.group_label and status.has_valid_time):
+            return
+        if delivery.is_urgent:
+            _expect_uplink(delivery, gateway, IDLE_INTERVAL_S, 1.0)
+        elif gateway.schedule.last_group_frame_at > -inf:
+            _expect_uplink(delivery, gateway, IDLE_INTERVAL_S, 1.0).priority = -inf
 
     def admit(self, delivery: Delivery, answer: Answer) -> bool:
         routes = answer.routes
         best_gateway = answer.gateways[0]
-        is_urgent = delivery.assignment.urgent
+        is_urgent = delivery.is_urgent
         if delivery.collar.is_webhook_late and not is_urgent and best_gateway.backlog_s > MINUTE_S:
             return False  # The item would leave with the next uplink, in a slot that was not reserved for it.
         is_admitted = bool(routes) and any(_may_use_route(delivery, route, best_gateway) for route in routes)
@@ -70,23 +76,25 @@ def _compute_priority(delivery: Delivery, success_probability: float) -> float:
     return SUCCESS_WEIGHT_S * log(max(success_probability, MIN_SUCCESS)) - delivery.queued_at
 
 
-def _expect_uplink(delivery: Delivery, gateway: Gateway, interval_s: float, success: float) -> None:
+def _expect_uplink(delivery: Delivery, gateway: Gateway, interval_s: float, success: float) -> ExpectedUplink:
     heard_at = delivery.collar.last_seen_at
     uplink = ExpectedUplink(
         heard_at + interval_s * (1 - INTERVAL_JITTER),
         heard_at + interval_s * (1 + INTERVAL_JITTER) + 1,
         _compute_priority(delivery, success),
         success,
-        is_urgent=delivery.assignment.urgent,
+        is_urgent=delivery.is_urgent,
+        is_idle=interval_s == IDLE_INTERVAL_S,
     )
     delivery.expected_uplinks += (uplink,)
     gateway.expected_uplinks.add_uplink(uplink, heard_at)
+    return uplink
 
 
 def _may_use_route(delivery: Delivery, route: Route, best_gateway: Gateway) -> bool:
     gateway = route.gateway
     now = delivery.collar.uplink_at
-    is_urgent = delivery.assignment.urgent
+    is_urgent = delivery.is_urgent
     if gateway is not best_gateway and route.success_probability < MIN_FALLBACK_SUCCESS:
         return False
     if route.free_slot_count > MAX_URGENT_SLOT_COUNT:

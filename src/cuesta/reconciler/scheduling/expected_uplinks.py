@@ -16,6 +16,7 @@ class ExpectedUplink(Struct, gc=False):
     priority: float
     success_probability: float
     is_urgent: bool
+    is_idle: bool = False  # Without an answer, the collar's next uplink is a whole idle interval later.
 
     def compute_arrival_probability(self, now: float, until: float) -> float:
         """Return the chance that it comes by `until`, given that it has not come by `now`."""

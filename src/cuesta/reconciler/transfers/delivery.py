@@ -65,6 +65,7 @@ class Delivery(Struct, gc=False):
     _checksum_failure_count: int = 0
     _condition_since: float = 0.0
     _inherited_queued_at: float = 0.0
+    _inherits_urgency: bool = False
     _sends_challenge: bool = False
     # This was `_expected_arrival_count` at the answer to the challenge.
     _answer_arrival_count: float | None = None
@@ -122,6 +123,11 @@ class Delivery(Struct, gc=False):
         return max(assigned_at, (self.assignment.activate_at or 0) - _SCHEDULED_LEAD_S)
 
     @property
+    def is_urgent(self) -> bool:
+        """A collar that has missed an urgent edit still enforces the fence which that edit was to end."""
+        return self.assignment.urgent or self._inherits_urgency
+
+    @property
     def has_started(self) -> bool:
         return self.missing_count < self.plan.transfer.fragment_count
 
@@ -134,6 +140,7 @@ class Delivery(Struct, gc=False):
             and self.collar.active_version < previous.assignment.version
         ):
             self._inherited_queued_at = previous.queued_at
+            self._inherits_urgency = previous.is_urgent
 
     def withdraw_expected_uplinks(self) -> None:
         for uplink in self.expected_uplinks:
