@@ -1,8 +1,8 @@
 """Attributes the CPU time and latency of edits and releases: `python -m benchmarks.edit_costs --help`.
 
 Three nodes run with TLS on the replicated store. Farmers with stored tokens move herds of 110 collars between
-adjoining paddocks at a fixed rate. Every collar has a position, and has confirmed its previous fence. Costs are
-in milliseconds per request, without those of the idle cluster, and include the loads of the owner and the
+adjoining paddocks at a fixed rate. Every collar has a position, and has confirmed its previous fence. Costs
+are in milliseconds per request, without those of the idle cluster, and include the loads of the owner and the
 standby, and the first check of the rollout.
 """
 
@@ -55,7 +55,8 @@ CONFIRM_ALL = f"""
         containment, handover, capabilities, received_fragment_count, fragment_count
     )
     SELECT dev_eui, $1, $1, $1, $2 + (random() * 100)::integer, $3 + (random() * 100)::integer,
-        confirmed_version, confirmed_version, {Containment.CONTAINED}, 0, {REFERENCE_CAPABILITIES.to_int()}, 0, 0
+        confirmed_version, confirmed_version, {Containment.CONTAINED}, 0,
+        {REFERENCE_CAPABILITIES.to_int()}, 0, 0
     FROM confirmed ON CONFLICT (dev_eui) DO UPDATE
     SET (seen_at, position_at, reported_at, longitude, reported_version, settled_version)
         = ($1, $1, $1, excluded.longitude, excluded.reported_version, excluded.settled_version)
@@ -71,7 +72,9 @@ def get_center(paddock_index):
 def generate_paddock(paddock_index):
     longitude, latitude = get_center(paddock_index)
     corners = [(index * math.tau / 32, PADDOCK_RADIUS * generator.uniform(0.9, 1)) for index in range(32)]
-    ring = [[longitude + size * math.cos(angle), latitude + size * math.sin(angle)] for angle, size in corners]
+    ring = [
+        [longitude + size * math.cos(angle), latitude + size * math.sin(angle)] for angle, size in corners
+    ]
     return {"type": "Polygon", "coordinates": [[*ring, ring[0]]]}
 
 

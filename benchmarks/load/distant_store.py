@@ -53,6 +53,8 @@ class DistantStoreCluster(LocalCluster):
         for address in [node.endpoint.address for node in self.database.nodes if self._delay_s]:
             listener = socket.create_server((LOOPBACK_HOST, 0))
             arguments = listener, address, self._delay_s
-            multiprocessing.get_context("spawn").Process(target=run_relay, args=arguments, daemon=True).start()
+            multiprocessing.get_context("spawn").Process(
+                target=run_relay, args=arguments, daemon=True
+            ).start()
             url = url.replace(address, f"{LOOPBACK_HOST}:{listener.getsockname()[1]}")
         return url

@@ -109,7 +109,8 @@ async def undo_herd_change(operation: Operation, herd_id: ResourceId) -> Reversa
 @router.post("/release", status_code=201, responses={200: {"model": SavedEdit}})
 async def release_ranch(operation: Operation, request: ReleaseRequest | None = None) -> SavedEdit:
     """Remove every fence of the ranch urgently, and suspend every plan."""
-    outcome = await _extend_timeout(operation).set_priority("urgent").run(editing.release_ranch)
+    operation = _extend_timeout(operation).set_priority("urgent").set_plan_reuse(True)
+    outcome = await operation.run(editing.release_ranch)
     return convert_saved_edit(outcome.edits[0], outcome.change)
 
 

@@ -23,21 +23,17 @@ from cuesta.geometry.warnings import find_warnings
 from cuesta.protocol.fence import NO_FENCE, Fence, convert_to_degrees
 from cuesta.schema.edits import EditRequest, TransitMoveRequest
 from cuesta.schema.herds import PlanMove, PlanRequest
-from cuesta.storage.collars.collar_states import sample_positions
 from cuesta.storage.collars.ear_tags import resolve_collars
+from cuesta.storage.operations.draft_inputs import fetch_draft_inputs
 from cuesta.storage.operations.editing import Target
 from cuesta.storage.plans.edit_records import Edit, fetch_edit, fetch_edits
 from cuesta.storage.plans.loading import load_plans
-from cuesta.storage.ranches.features import FeatureRecord, fetch_edit_features
-from cuesta.storage.ranches.ranch_maps import load_ranch_map
-from cuesta.storage.ranches.ranch_records import fetch_ranch
-from cuesta.storage.ranches.transactions import RanchSnapshot
+from cuesta.storage.ranches.features import FeatureRecord
 from cuesta.time_zones import load_time_zone
 
 # This allows for clock skew and retries. An earlier time is probably a wrong date, and would move the herd
 # now.
 _MAX_ACTIVATION_LAG_S = 300
-_POSITION_SAMPLE_SIZE = 101  # The sample gives the median distance of the animals from a fence.
 _DRAWING_CODES = ("no_water", "acute_corner", "narrow_corridor")
 # These warnings of a draft stay on its move.
 LASTING_DRAFT_CODES = (*_DRAWING_CODES, "clock_change")
@@ -133,8 +129,7 @@ class Drafter:
 
 
 async def prepare_edit(context: ApiContext, ranch_id: str, request: EditRequest) -> tuple[Target, EditDraft]:
-    async with context.read_ranch(ranch_id) as ranch:
-        drafter = await load_drafter(ranch, request, [request], request.herd_id, request.dev_euis)
+    drafter = await _load_drafter(context, ranch_id, request, [request], request.herd_id, request.dev_euis)
     ends_at = drafter.resolve_time(request.until or request.until_local)
     return replace(_build_target(request), ends_at=ends_at), await asyncio.to_thread(
         drafter.build_draft, request
@@ -145,8 +140,8 @@ async def prepare_transit_move(
     context: ApiContext, ranch_id: str, request: TransitMoveRequest
 ) -> tuple[Target, list[EditDraft], TransitBasis]:
     """Return the target, the transit fence and the destination, and their basis."""
+    drafter = await _load_drafter(context, ranch_id, request, [request], request.herd_id)
     async with context.read_ranch(ranch_id) as ranch:
-        drafter = await load_drafter(ranch, request, [request], request.herd_id)
         herd = (await load_plans(ranch, [request.herd_id], with_collars=False)).get_herd(request.herd_id)
         ends_at = drafter.resolve_time(request.activate_at or request.activate_at_local) or 0
         starts_at = drafter.resolve_time(request.transit_start_at or request.transit_start_at_local)
@@ -175,12 +170,13 @@ async def prepare_transit_move(
 async def prepare_plan(
     context: ApiContext, ranch_id: str, herd_id: str, request: PlanRequest
 ) -> list[EditDraft]:
-    async with context.read_ranch(ranch_id) as ranch:
-        drafter = await load_drafter(ranch, request, request.moves, herd_id)
-        sources = await fetch_edits(ranch, [move.id for move in request.moves if move.id])
-        if sources:
-            plans = await load_plans(ranch, [herd_id], with_collars=False)
-            drafter = replace(drafter, herd_key=plans.get_herd(herd_id).key)
+    drafter = await _load_drafter(context, ranch_id, request, request.moves, herd_id)
+    sources = {}
+    if edit_ids := [move.id for move in request.moves if move.id]:
+        async with context.read_ranch(ranch_id) as ranch:
+            if sources := await fetch_edits(ranch, edit_ids):
+                plans = await load_plans(ranch, [herd_id], with_collars=False)
+                drafter = replace(drafter, herd_key=plans.get_herd(herd_id).key)
 
     def build_draft(move: PlanMove) -> EditDraft:
         if move.id is not None and move.id not in sources:
@@ -200,27 +196,30 @@ def _build_target(request: EditRequest) -> Target:
     )
 
 
-async def load_drafter(
-    ranch: RanchSnapshot,
+async def _load_drafter(
+    context: ApiContext,
+    ranch_id: str,
     request: EditRequest | PlanRequest,
     moves: Sequence[EditRequest | PlanMove],
     herd_id: str | None,
     collar_names: Sequence[str] | None = None,
 ) -> Drafter:
-    dev_euis = collar_names and await resolve_collars(ranch, collar_names)
-    points = await sample_positions(ranch, _POSITION_SAMPLE_SIZE, herd_id=herd_id, dev_euis=dev_euis)
+    dev_euis = None
+    if collar_names:
+        async with context.read_ranch(ranch_id) as ranch:
+            dev_euis = await resolve_collars(ranch, collar_names)
     paddock_ids = [move.paddock_id for move in moves if move.paddock_id]
     names = [
         name for move in moves for name in (move.paddock_name, parse_strip_name(move.paddock_name)) if name
     ]
-    records = await fetch_edit_features(ranch.connection, ranch.ranch_id, paddock_ids, names)
+    inputs = await fetch_draft_inputs(context.database, ranch_id, herd_id, dev_euis, paddock_ids, names)
+    records = inputs.features
     return Drafter(
-        now=ranch.plan_time,
-        time_zone=load_time_zone((await fetch_ranch(ranch.connection, ranch.ranch_id)).time_zone),
-        positions={dev_eui: convert_to_degrees(point) for dev_eui, point in points.items()},
+        now=max(inputs.plan_time, context.clock.get_time(ranch_id)),
+        time_zone=load_time_zone(inputs.time_zone),
+        positions={dev_eui: convert_to_degrees(point) for dev_eui, point in inputs.positions.items()},
         water_points=[Landmark(each.name, each.geometry) for each in records if each.kind == "water_point"],
-        # This also loads a changed map before the operation takes the ranch's lock.
-        hazards=(await load_ranch_map(ranch)).hazards,
+        hazards=inputs.ranch_map.hazards,
         paddocks={record.id: record for record in records if record.kind == "paddock"},
         accepts_far_fence=request.confirm_far_fence,
     )

@@ -36,7 +36,7 @@ async def save_edit(operation: Operation, request: EditRequest, key: Idempotency
     """Assign a fence. The same `Idempotency-Key` and body give the same response."""
     # Without defaults, the hash survives an upgrade that adds optional fields.
     operation = operation.bind_key(key, ["edit", request.model_dump(exclude_defaults=True)])
-    operation = operation.set_urgency(request.urgent)
+    operation = operation.set_urgency(request.urgent).set_plan_reuse(request.dev_euis is None)
 
     async def prepare_and_save() -> Outcome:
         arguments = await prepare_edit(operation.context, operation.ranch_id, request)
@@ -81,7 +81,7 @@ async def save_transit_move(
 ) -> TransitMove:
     """Atomically save a fence that covers both paddocks, and the scheduled move to the destination."""
     operation = operation.bind_key(key, ["transit", request.model_dump(exclude_defaults=True)])
-    operation = operation.set_urgency(request.urgent)
+    operation = operation.set_urgency(request.urgent).set_plan_reuse(True)
 
     async def prepare_and_save(retry_count: int = _TRANSIT_RETRY_COUNT) -> Outcome:
         arguments = await prepare_transit_move(operation.context, operation.ranch_id, request)

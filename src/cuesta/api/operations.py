@@ -58,6 +58,9 @@ class PlanOperation:
     def set_priority(self, priority: Priority) -> "PlanOperation":
         return replace(self, submission=replace(self.submission, priority=priority))
 
+    def set_plan_reuse(self, reuses_plans: bool) -> "PlanOperation":
+        return replace(self, submission=replace(self.submission, reuses_plans=reuses_plans))
+
     def begin(self) -> AbstractAsyncContextManager[LockedRanch]:
         now = self.context.clock.get_time(self.ranch_id)
         return begin_submission(self.context.database, self.ranch_id, now, self.submission, self.timeout_s)
@@ -69,9 +72,10 @@ class PlanOperation:
         **keywords: Arguments.kwargs,
     ) -> Outcome:
         """Call `save`, unless an earlier attempt has succeeded. The ranch's owner then loads small edits."""
+        submission = replace(self.submission, is_sole_change=True)
         async with self.begin() as ranch:
-            outcome = await claim_submission(ranch, self.submission)
-            outcome = outcome or await save(ranch, self.submission, *arguments, **keywords)
+            outcome = await claim_submission(ranch, submission)
+            outcome = outcome or await save(ranch, submission, *arguments, **keywords)
         collar_count = max((edit.collar_count for edit in outcome.edits), default=0)
         if 0 < collar_count <= _MAX_AWAITED_COLLAR_COUNT and not self.submission.is_dry_run:
             version = max(edit.version for edit in outcome.edits)

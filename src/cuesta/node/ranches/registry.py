@@ -29,6 +29,7 @@ from cuesta.node.commits.position_buffer import PositionBuffer
 from cuesta.node.membership.ownership import Ownership
 from cuesta.node.networks.table import NetworkTable
 from cuesta.node.runtime.ranch_slots import SHARED_SLOT_COUNT, RanchSlots
+from cuesta.protocol.group_records import RanchGroups
 from cuesta.protocol.records import CollarRecord, Contact
 from cuesta.reconciler.airtime.gateways import GatewayTable, RanchGateways
 from cuesta.reconciler.ranch import RanchReconciler
@@ -460,7 +461,11 @@ class Ranches:
                 ranch.reconciler.owned_since = self._clock.get_time(ranch.ranch_id)
         ranch.revision = changes.revision
         ranch.reconciler.keyring.signing_generation = changes.signing_generation
-        ranch.reconciler.groups.update_groups(changes.groups)
+        groups = changes.groups
+        if changes.has_same_groups:
+            states = ranch.reconciler.groups.roster.groups.values()
+            groups = RanchGroups(tuple(state.record for state in states), groups.last_version)
+        ranch.reconciler.groups.update_groups(groups)
         ranch.unapplied_records |= records
         for dev_eui in changes.removed_dev_euis:
             ranch.unapplied_records.pop(dev_eui, None)

@@ -1,18 +1,16 @@
 """Pays the one-time costs of an edit before a worker's first request (journal/plan-model.md)."""
 
-import asyncio
 import secrets
 import time
 
 from fastapi import FastAPI
 
-from cuesta.api.drafts import load_drafter
 from cuesta.api.edit_views import convert_saved_edit
 from cuesta.domain.regrouping import Regrouping
+from cuesta.domain.state import EditDraft
 from cuesta.geometry.geojson import parse_fence
 from cuesta.geometry.warnings import find_warnings
 from cuesta.schema.base import EXAMPLE_POLYGON
-from cuesta.schema.edits import EditRequest
 from cuesta.storage.connection.database import Database
 from cuesta.storage.operations.editing import Target, save_edit
 from cuesta.storage.operations.saving import SYSTEM_AUTHOR
@@ -34,13 +32,11 @@ async def prepare_edit_statements(database: Database) -> None:
     """Edit a temporary ranch and roll back, which prepares the statements and fills the catalog caches."""
     name = secrets.token_hex(8)
     submission = Submission(SYSTEM_AUTHOR)
-    request = EditRequest(herd_id=name, geometry=EXAMPLE_POLYGON)
     async with database.write() as connection, roll_back_if(connection, True):
         await insert_ranch(connection, name, name, DEFAULT_TIME_ZONE)
         ranch = await lock_ranch(connection, name, time.time())
         await register_collars(ranch, submission, [Registration(name, name)], Regrouping())
-        drafter = await load_drafter(ranch, request, [request], name)
-        draft = await asyncio.to_thread(drafter.build_draft, request)
+        draft = EditDraft(kind="fence", fence=parse_fence(EXAMPLE_POLYGON))
         for key in (f"{name}-1", f"{name}-2"):  # The second has a preceding fence.
             submission = Submission(SYSTEM_AUTHOR, key, attempt=Attempt(key.encode(), 0))
             await claim_submission(ranch, submission)

@@ -227,25 +227,6 @@ async def list_collars(
     return collars[:limit]
 
 
-async def sample_positions(
-    ranch: RanchSnapshot, count: int, *, herd_id: str | None = None, dev_euis: Collection[str] | None = None
-) -> dict[str, Point]:
-    """Return, by DevEUI, the last positions of up to `count` active collars in `herd_id` or `dev_euis`."""
-    rows = await ranch.connection.fetch(
-        """
-        SELECT dev_eui, longitude, latitude FROM collars c JOIN contacts USING (dev_eui)
-        WHERE c.ranch_id = $1 AND (herd_id = $2 OR dev_eui = ANY ($3))
-            AND retired_at IS NULL AND longitude IS NOT NULL
-        ORDER BY hashtext(dev_eui) LIMIT $4
-        """,
-        ranch.ranch_id,
-        herd_id,
-        dev_euis,
-        count,
-    )
-    return {dev_eui: (longitude, latitude) for dev_eui, longitude, latitude in rows}
-
-
 async def find_ranch_ids(database: Database, dev_euis: Sequence[str]) -> dict[str, str]:
     """Return the ranch of each of `dev_euis` that is active or awaits a release."""
     query = f"""

@@ -5,79 +5,55 @@ with receipts or contacts: the owner learns those from uplinks. Polling `list_re
 notification.
 """
 
-from bisect import bisect_right
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import AsyncIterator, Collection
 from dataclasses import dataclass
-from functools import cache
-from math import inf
-from sys import intern
-from typing import NamedTuple
+from operator import itemgetter
 
 from asyncpg import Record
 
 from cuesta.domain.network_ids import DEFAULT_NETWORK_ID
-from cuesta.domain.schedules import MOVE_HORIZON
-from cuesta.protocol.capabilities import Capabilities
-from cuesta.protocol.fence import MAX_VERSION, Assignment, Fence
 from cuesta.protocol.group_records import RanchGroups
-from cuesta.protocol.handover import MAX_OPEN_FENCE_COUNT
 from cuesta.protocol.records import CollarRecord
-from cuesta.protocol.report import Containment
-from cuesta.storage.collars.collar_states import (
-    AWAITS_REPORT,
-    JOIN_CONTACTS,
-    RELEASE_VERSION,
-    UNKNOWN_VERSION,
-    CollarPlan,
-    fetch_collar_plans,
-)
-from cuesta.storage.collars.keys import resolve_key
-from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, TIMEOUT_S, Connection, Database
-from cuesta.storage.delivery.multicast_groups import fetch_groups
-from cuesta.storage.plans.possible_versions import fetch_possible_versions
-from cuesta.storage.plans.versions import fetch_assignments
+from cuesta.storage.delivery.collar_records import CohortPlan, RecordLoader, build_collar_query
+from cuesta.storage.delivery.multicast_groups import IS_RETIRED, fetch_groups
 from cuesta.storage.ranches.ranch_records import RanchNotFoundError
 
 _PAGE_SIZE = 2000  # Reading or freeing a page blocks the event loop for a few milliseconds.
 
-_Versions = tuple[int, ...]
-
-# The concatenation rules out a scan of the ranch's receipts for each collar, whatever the statistics say.
-_SELECT_COLLARS = f"""
-    SELECT dev_eui, key, retired_at, confirmed_version, confirmed_at, stored_version, seen_at, cohort_id,
-        held_versions[:CASE WHEN capabilities IS NULL THEN 8 ELSE 255 END], capabilities,
-        (SELECT ranch_id = $1 FROM receipts r
-            WHERE r.dev_eui = c.dev_eui AND version = confirmed_version LIMIT 1) AS is_confirmed_here,
-        CASE WHEN desired_version > confirmed_version AND cardinality(held_versions) > 2 THEN ARRAY(
-            SELECT (version, kind, previous_fingerprint) FROM receipts r
-            WHERE r.dev_eui = c.dev_eui AND r.ranch_id || '' = $1 AND version <= confirmed_version
-                AND version >= least(
-                    confirmed_version,
-                    CASE WHEN capabilities IS NOT NULL THEN coalesce(settled_version, 0) + 1 END
-                )
-            ORDER BY version DESC LIMIT {2 * MAX_OPEN_FENCE_COUNT}
-        ) END AS previous_fingerprints,
-        greatest(confirmed_version, stored_version, 1) <= (SELECT version_floor FROM installation)
-            AS may_be_ahead_of_backup, (SELECT version_floor FROM installation),
-        {RELEASE_VERSION} AS release_version,
-        CASE WHEN {AWAITS_REPORT} THEN (
-            SELECT counter_floor / 1e6::float8 FROM installation WHERE NOT has_uplink_orders
-        ) END AS order_lost_at,
-        CASE WHEN restored_version > 0 AND ({AWAITS_REPORT} OR {UNKNOWN_VERSION} > 0)
-            THEN restored_version ELSE 0 END AS restored_version,
-        herd_id, has_wrong_clock, has_valid_time, containment, reported_version, uplink_order, gateway_id,
-        is_key_rotation_pending
-    FROM collars c {JOIN_CONTACTS} WHERE ranch_id = $1 AND revision > $2 AND dev_eui > $3
-    ORDER BY dev_eui LIMIT {_PAGE_SIZE}
+# `herd_ids` is NULL unless only those herds have changed since the revision $2.
+_SELECT_RANCH = f"""
+    SELECT revision, plan_time, last_version, is_complete, signing_generation, network_id,
+        previous_network_id, version_floor,
+        ARRAY(SELECT dev_eui FROM departures d WHERE ranch_id = $1 AND d.revision > $2) AS departed,
+        CASE WHEN has_only_herd_edits THEN ARRAY(
+            SELECT herd_id FROM herds h WHERE ranch_id = $1 AND changed_revision > $2
+        ) END AS herd_ids,
+        has_only_herd_edits AND NOT EXISTS (SELECT FROM collar_groups WHERE ranch_id = $1 AND {IS_RETIRED})
+            AS has_same_groups,
+        ARRAY(
+            SELECT (cohort_id, versions, coalesce((
+                SELECT version FROM versions v WHERE v.cohort_id = c.cohort_id AND version <> ALL (c.versions)
+                ORDER BY version DESC LIMIT 1
+            ), 0)) FROM herds h, LATERAL (
+                SELECT * FROM cohorts WHERE ranch_id = $1 AND herd_key = h.herd_key OFFSET 0
+            ) c WHERE h.ranch_id = $1 AND (changed_revision > $2 OR NOT has_only_herd_edits)
+        ) AS cohorts
+    FROM ranches, installation,
+        LATERAL (SELECT $2 <= counter_floor OR $2 > revision AS is_complete) AS completeness, LATERAL (
+            SELECT (NOT is_complete AND $2 >= herd_edits_since AND herd_edits_until = revision) IS TRUE
+        ) AS scope (has_only_herd_edits)
+    WHERE ranch_id = $1
 """
-
-
-class _Page(NamedTuple):
-    rows: list[Record]
-    selected: list[tuple[Record, _Versions, _Versions]]
-    assignments: dict[int, Assignment]
-    superseded: dict[str, _Versions]  # The key is the DevEUI.
+_SELECT_PAGE = build_collar_query(
+    "collars", f"ranch_id = $1 AND revision > $2 AND dev_eui > $3 ORDER BY dev_eui LIMIT {_PAGE_SIZE}"
+)
+_SELECT_HERD_COLLARS = build_collar_query(
+    """unnest($3::text[]) AS herd (id), LATERAL (
+        SELECT * FROM collars WHERE ranch_id = $1 AND herd_id = herd.id OFFSET 0
+    )""",
+    f"revision > $2 LIMIT {_PAGE_SIZE}",
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -92,6 +68,7 @@ class RanchChanges:
     signing_generation: int = 0
     network_id: str = DEFAULT_NETWORK_ID
     previous_network_id: str | None = None
+    has_same_groups: bool = False  # If so, `groups` has no records, and none of them is retired.
 
 
 async def list_revisions(database: Database, ranch_ids: Collection[str]) -> dict[str, int]:
@@ -108,33 +85,21 @@ async def load_ranch(
     async with database.read(
         TIMEOUT_S if since_revision else BULK_TIMEOUT_S, reuses_plans=True
     ) as connection:
-        ranch = await connection.fetchrow(
-            """
-            SELECT revision, plan_time, last_version, ARRAY(
-                SELECT dev_eui FROM departures d WHERE ranch_id = $1 AND d.revision > $2
-            ) AS departed, $2 <= counter_floor OR $2 > revision AS is_complete, signing_generation,
-                network_id, previous_network_id
-            FROM ranches, installation WHERE ranch_id = $1
-            """,
-            ranch_id,
-            since_revision,
-        )
-        if ranch is None:
+        if (ranch := await connection.fetchrow(_SELECT_RANCH, ranch_id, since_revision)) is None:
             raise RanchNotFoundError(ranch_id)
+        groups = RanchGroups((), ranch["last_version"])
+        if not ranch["has_same_groups"]:
+            groups = await fetch_groups(connection, ranch_id, ranch["last_version"])
+        plans = {cohort_id: CohortPlan(*plan) for cohort_id, *plan in ranch["cohorts"]}
+        loader = RecordLoader(ranch_id, plans, fleet_key, ranch["plan_time"], ranch["version_floor"])
         since_revision = 0 if ranch["is_complete"] else since_revision
-        groups = await fetch_groups(connection, ranch_id, ranch["last_version"])
-        pages = [await _fetch_page(connection, ranch_id, since_revision, "")]
-        while len(rows := pages[-1].rows) == _PAGE_SIZE:
-            pages.append(await _fetch_page(connection, ranch_id, since_revision, rows[-1]["dev_eui"]))
+        async for rows in _iterate_pages(connection, ranch_id, since_revision, ranch["herd_ids"]):
+            await loader.add_rows(connection, rows)
 
-    collars = []
-    removed = set(ranch["departed"])
-    while pages:
-        rows, selected, assignments, superseded = pages.pop(0)
-        records = await _build_records(selected, assignments, superseded, fleet_key, ranch["plan_time"])
-        removed.update(row["dev_eui"] for row in rows if row["retired_at"] is not None)
-        removed.difference_update(each.dev_eui for each in records)
-        collars += records
+    collars = await loader.build_records()
+    removed = set(ranch["departed"]).union(loader.retired_dev_euis)
+    if removed:
+        removed.difference_update(each.dev_eui for each in collars)
     return RanchChanges(
         ranch["revision"],
         ranch["is_complete"],
@@ -144,125 +109,20 @@ async def load_ranch(
         ranch["signing_generation"],
         ranch["network_id"],
         ranch["previous_network_id"],
+        ranch["has_same_groups"],
     )
 
 
-async def _fetch_page(connection: Connection, ranch_id: str, since_revision: int, after: str) -> _Page:
-    rows = await connection.fetch(_SELECT_COLLARS, ranch_id, since_revision, after)
-    plans = await fetch_collar_plans(connection, {row["cohort_id"] for row in rows})
-    selected = [
-        (row, *_select_versions(row, plans[row["cohort_id"]]))
-        for row in rows
-        if row["retired_at"] is None or row["release_version"]
-    ]
-    version_lists = {versions for _, pending, held in selected for versions in (pending, held)}
-    superseded = await _fetch_superseded(
-        connection, ranch_id, [row for row, pending, _ in selected if pending], plans
-    )
-    version_lists.update(superseded.values())
-    keys = {(ranch_id, version) for versions in version_lists for version in versions}
-    keys.update((ranch_id, version) for version in {row["confirmed_version"] for row in rows})
-    assignments = await fetch_assignments(connection, keys)
-    return _Page(rows, selected, {each.version: each for each in assignments.values()}, superseded)
-
-
-async def _fetch_superseded(
-    connection: Connection, ranch_id: str, rows: list[Record], plans: Mapping[str | None, CollarPlan]
-) -> dict[str, _Versions]:
-    """Return, by DevEUI, the unconfirmed versions that a collar can hold although its plan lacks them."""
-    since_versions = {row["dev_eui"]: row["confirmed_version"] + 1 for row in rows}
-    possible = await fetch_possible_versions(connection, ranch_id, since_versions)
-    remove_planned = cache(
-        lambda versions, cohort_id: tuple(
-            sorted({each.version for each in versions}.difference(plans[cohort_id].versions))
-        )
-    )
-    return {
-        row["dev_eui"]: remove_planned(possible.get(row["dev_eui"], ()), row["cohort_id"]) for row in rows
-    }
-
-
-def _select_versions(row: Record, plan: CollarPlan) -> tuple[_Versions, _Versions]:
-    """Return the versions that a collar has yet to confirm and, if there are any, those that it holds."""
-    if row["release_version"]:  # The collar is retired.
-        return (row["release_version"],), ()
-    pending = tuple(plan.versions[bisect_right(plan.versions, row["confirmed_version"]) : MOVE_HORIZON + 1])
-    return pending, tuple(row["held_versions"]) if pending else ()
-
-
-async def _build_records(
-    selected: list[tuple[Record, _Versions, _Versions]],
-    assignments: Mapping[int, Assignment],
-    superseded: Mapping[str, _Versions],
-    fleet_key: bytes,
-    plan_time: float,
-) -> list[CollarRecord]:
-    """Build records in which the collars of a herd share their tuples."""
-
-    @cache
-    def get_assignments(versions: _Versions) -> tuple[Assignment, ...]:
-        return tuple(assignments[version] for version in versions)
-
-    @cache
-    def get_held_fences(versions: _Versions) -> tuple[Fence, ...]:
-        # Data retention can have deleted a version.
-        fences = dict.fromkeys(assignments[version].fence for version in versions if version in assignments)
-        return tuple(fence for fence in fences if fence.rings)
-
-    @cache
-    def get_earliest_starts(versions: _Versions) -> dict[Fence, int]:
-        moves = [assignments[version] for version in versions if version in assignments]
-        moves.sort(key=lambda move: move.activate_at or 0, reverse=True)
-        return {move.fence: move.activate_at or 0 for move in moves}
-
-    def list_unactivated_fences(row: Record, versions: _Versions) -> tuple[Fence, ...]:
-        starts = get_earliest_starts(tuple(each for each in versions if each <= row["confirmed_version"]))
-        return tuple(fence for fence, starts_at in starts.items() if starts_at > (row["confirmed_at"] or inf))
-
-    def get_confirmed_fence(row: Record) -> Fence | None:
-        assignment = assignments.get(row["confirmed_version"])
-        return assignment.fence if assignment and row["is_confirmed_here"] else None
-
-    def iterate_confirmed_predecessors(row: Record) -> Iterator[tuple[Fence, int]]:
-        """A stored move counts if the next one names it. Had it not been active, no fence would be open."""
-        fingerprint = None
-        for version, kind, named_fingerprint in row["previous_fingerprints"] or ():
-            move = assignments.get(version)
-            if move and (kind == "confirmed" or move.fence.fingerprint == fingerprint):
-                fingerprint = named_fingerprint if move.predecessor_set else move.previous_fingerprint
-                if fingerprint is not None:
-                    yield move.fence, fingerprint
-
-    return [
-        CollarRecord(
-            dev_eui=row["dev_eui"],
-            key=resolve_key(row["key"], fleet_key, row["dev_eui"]),
-            confirmed_version=row["confirmed_version"],
-            confirmed_at=row["confirmed_at"] or 0.0,
-            stored_version=row["stored_version"],
-            last_seen_at=row["seen_at"] or 0.0,
-            assignments=get_assignments(pending),
-            superseded=get_assignments(superseded.get(row["dev_eui"], ())),
-            herd_id=intern(row["herd_id"]) if row["retired_at"] is None else "",
-            is_retired=row["retired_at"] is not None,
-            plan_time=plan_time,
-            held_fences=get_held_fences(held),
-            unactivated_fences=list_unactivated_fences(row, held) if held else (),
-            capabilities=row["capabilities"] and Capabilities.from_int(row["capabilities"]),
-            may_be_ahead_of_backup=row["may_be_ahead_of_backup"],
-            confirmed_fence=get_confirmed_fence(row),
-            confirmed_predecessors=tuple(iterate_confirmed_predecessors(row)),
-            has_wrong_clock=row["has_wrong_clock"],
-            has_valid_time=row["has_valid_time"] is not False,
-            reported_version=row["reported_version"] or 0,
-            is_escaped=row["containment"] == Containment.ESCAPED,
-            uplink_order=row["uplink_order"] or b"",
-            order_lost_at=row["order_lost_at"] or 0.0,
-            restored_version=row["restored_version"],
-            is_key_rotation_pending=row["is_key_rotation_pending"],
-            version_floor=row["version_floor"] or MAX_VERSION,
-            gateway_id=row["gateway_id"] and intern(row["gateway_id"]),
-        )
-        async for batch in iterate_batches(selected)
-        for row, pending, held in batch
-    ]
+async def _iterate_pages(
+    connection: Connection, ranch_id: str, since_revision: int, herd_ids: list[str] | None
+) -> AsyncIterator[list[Record]]:
+    if herd_ids is not None:
+        rows = await connection.fetch(_SELECT_HERD_COLLARS, ranch_id, since_revision, herd_ids)
+        if len(rows) < _PAGE_SIZE:
+            yield sorted(rows, key=itemgetter("dev_eui"))
+            return
+    after = ""
+    while len(rows := await connection.fetch(_SELECT_PAGE, ranch_id, since_revision, after)) == _PAGE_SIZE:
+        after = rows[-1]["dev_eui"]
+        yield rows
+    yield rows

@@ -13,14 +13,14 @@ from cuesta.protocol.v3.membership import Membership, decode_membership, encode_
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.ranches.transactions import write_ranch
 
-_IS_RETIRED = "(is_retired OR revision <= (SELECT counter_floor FROM installation))"
+IS_RETIRED = "(is_retired OR revision <= (SELECT counter_floor FROM installation))"
 
 
 async def fetch_groups(connection: Connection, ranch_id: str, last_version: int) -> RanchGroups:
     rows = await connection.fetch(
         f"""
         SELECT membership, dev_euis, key_digests, queue_address, created_at, session_periods,
-            {_IS_RETIRED} AS is_retired
+            {IS_RETIRED} AS is_retired
         FROM collar_groups WHERE ranch_id = $1 ORDER BY revision, address
         """,
         ranch_id,
@@ -33,7 +33,7 @@ async def save_regrouping(database: Database, ranch_id: str, regrouping: Regroup
     async with write_ranch(database, ranch_id, now) as ranch:
         rows = await ranch.connection.fetch(
             f"""SELECT address, cardinality(dev_euis) FROM collar_groups
-            WHERE ranch_id = $1 AND NOT {_IS_RETIRED}""",
+            WHERE ranch_id = $1 AND NOT {IS_RETIRED}""",
             ranch_id,
         )
         if {row[0]: row[1] for row in rows} != regrouping.expected_member_counts:
@@ -92,7 +92,7 @@ async def lease_sender_indices(
                     SELECT min(position) FROM unnest(lease_expiries) WITH ORDINALITY AS l (expiry, position)
                     WHERE expiry <= $2
                 ) AS position
-                FROM collar_groups WHERE address = ANY ($1) AND NOT {_IS_RETIRED} ORDER BY address FOR UPDATE
+                FROM collar_groups WHERE address = ANY ($1) AND NOT {IS_RETIRED} ORDER BY address FOR UPDATE
             )
             UPDATE collar_groups g SET lease_expiries[position] = $3 FROM free
             WHERE g.address = free.address AND position IS NOT NULL RETURNING g.address, position - 1
@@ -114,7 +114,7 @@ async def save_session_periods(database: Database, address: int, session_periods
 async def delete_retired_group(database: Database, address: int) -> None:
     """Call once the network server has deleted the group's sessions."""
     async with database.write() as connection:
-        await connection.execute(f"DELETE FROM collar_groups WHERE address = $1 AND {_IS_RETIRED}", address)
+        await connection.execute(f"DELETE FROM collar_groups WHERE address = $1 AND {IS_RETIRED}", address)
 
 
 def _build_record(row: Record) -> GroupRecord:

@@ -8,9 +8,26 @@ from cuesta.domain.issuing import MISSED_MOVE_LIMIT, Issue, issue_versions
 from cuesta.domain.state import PlanState
 from cuesta.protocol.fence import Fence
 from cuesta.storage.connection.threads import compute_in_transaction
+from cuesta.storage.connection.write_batches import WriteBatch, encode_bytea
 from cuesta.storage.plans.versions import fetch_version_fences
 from cuesta.storage.ranches.transactions import LockedRanch
 from cuesta.storage.risks.holdings import fetch_holdings
+
+_UPDATE_HANDOVERS = """
+    handovers AS (
+        SELECT * FROM json_to_recordset($2)
+            AS new (version integer, previous_fence bytea, predecessors bytea[], is_correction boolean)
+    ), inserted_sets AS (
+        INSERT INTO predecessor_sets
+        SELECT $1, version, predecessors FROM handovers WHERE predecessors NOTNULL
+    ), updated_versions AS (
+        UPDATE versions v SET (previous_fence, predecessor_set_id, is_correction)
+            = (h.previous_fence, CASE WHEN predecessors NOTNULL THEN h.version END, h.is_correction)
+        FROM handovers h WHERE v.ctid = ANY (ARRAY(
+            SELECT ctid FROM versions WHERE ranch_id = $1 AND version = h.version
+        ))
+    )
+"""
 
 
 async def prepare_issue(ranch: LockedRanch, before: PlanState, after: PlanState) -> Issue:
@@ -37,7 +54,7 @@ async def fetch_affected_holdings(ranch: LockedRanch, issue: Issue) -> Holdings:
 
 
 async def write_handovers(
-    ranch: LockedRanch, issue: Issue, new_versions: Collection[int], holdings: Holdings
+    ranch: LockedRanch, writes: WriteBatch, issue: Issue, new_versions: Collection[int], holdings: Holdings
 ) -> dict[int, Fence]:
     """Complete `new_versions`, which this transaction has inserted, and return their previous fences."""
     usual_predecessors: dict[int, int] = {}
@@ -55,20 +72,17 @@ async def write_handovers(
     handovers = await compute_in_transaction(
         ranch.connection, choose_handovers, versions, usual_predecessors, issue.routes, holdings
     )
-    await ranch.connection.executemany(
-        """
-        WITH inserted AS (
-            INSERT INTO predecessor_sets SELECT $1, $2, $4 WHERE $4::bytea[] IS NOT NULL RETURNING set_id
-        )
-        UPDATE versions SET (previous_fence, predecessor_set_id, is_correction) = ($3, (TABLE inserted), $5)
-        WHERE ranch_id = $1 AND version = $2
-        """,
-        [(ranch.ranch_id, version, *_encode_handover(handover)) for version, handover in handovers.items()],
-    )
+    rows = [_describe_handover(*each) for each in handovers.items()]
+    writes.add(_UPDATE_HANDOVERS, ranch.ranch_id, rows)
     return {version: each.previous_fence for version, each in handovers.items() if each.previous_fence}
 
 
-def _encode_handover(handover: Handover) -> tuple[bytes | None, list[bytes] | None, bool]:
-    previous_fence = handover.previous_fence.to_bytes() if handover.previous_fence else None
-    predecessors = [fence.to_bytes() for fence in handover.predecessors]
-    return previous_fence, None if predecessors == [previous_fence] else predecessors, handover.is_correction
+def _describe_handover(version: int, handover: Handover) -> dict[str, object]:
+    previous_fence = encode_bytea(handover.previous_fence.to_bytes()) if handover.previous_fence else None
+    predecessors = [encode_bytea(fence.to_bytes()) for fence in handover.predecessors]
+    return {
+        "version": version,
+        "previous_fence": previous_fence,
+        "predecessors": None if predecessors == [previous_fence] else predecessors,
+        "is_correction": handover.is_correction,
+    }

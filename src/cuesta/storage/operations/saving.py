@@ -8,20 +8,19 @@ from typing import get_args
 from msgspec import structs
 
 from cuesta.domain.change_sets import ChangeKind, ChangeSet, UndoableKind, compare_states
-from cuesta.domain.holdings import Holdings
 from cuesta.domain.issuing import Issue
 from cuesta.domain.patches import compute_patch
 from cuesta.domain.reverting import HistoryUnavailableError
 from cuesta.domain.state import PlanState
-from cuesta.protocol.fence import Fence
 from cuesta.risk.warnings import Finding, build_warnings
 from cuesta.storage.connection.database import set_plan_reuse
+from cuesta.storage.connection.write_batches import WriteBatch
 from cuesta.storage.operations.handovers import fetch_affected_holdings, prepare_issue
 from cuesta.storage.operations.herd_names import check_new_herd_ids
 from cuesta.storage.operations.restored_fences import protect_entering_collars, protect_lost_versions
 from cuesta.storage.operations.reviews import add_reviewed_risks, check_reviewed_changes
 from cuesta.storage.operations.submissions import Outcome, Submission, record_outcome
-from cuesta.storage.operations.writing import write_plans
+from cuesta.storage.operations.writing import finish_writes, write_plans
 from cuesta.storage.plans.announcements import record_announcements
 from cuesta.storage.plans.change_records import (
     ChangeHeader,
@@ -31,10 +30,10 @@ from cuesta.storage.plans.change_records import (
     insert_change,
     update_patches,
 )
-from cuesta.storage.plans.edit_records import Edit, copy_edits, fetch_edits, insert_edits
+from cuesta.storage.plans.contents import cache_contents
+from cuesta.storage.plans.edit_records import Edit, copy_edits, fetch_edits
 from cuesta.storage.plans.loading import load_plans
-from cuesta.storage.plans.queue import check_queue
-from cuesta.storage.plans.versions import allocate_versions
+from cuesta.storage.plans.queue import check_queue, fits_queue_bound
 from cuesta.storage.ranches.activation import start_rollouts
 from cuesta.storage.ranches.transactions import LockedRanch
 from cuesta.storage.risks.assessments import assess_operation
@@ -44,6 +43,7 @@ from cuesta.storage.risks.retired_collars import update_retired_collars
 SYSTEM_AUTHOR = "cuesta"
 # A reused query plan searches an array of DevEUIs linearly for each row, where a new one would hash it.
 _MAX_PLAN_REUSE_COLLAR_COUNT = 1000
+_EDIT_KINDS = "edit", "transit", "plan"
 
 
 async def save_change(
@@ -57,7 +57,10 @@ async def save_change(
 ) -> Outcome:
     """Save `after`, which an operation derived from `before`. `details` has what only the caller knows."""
     collar_count = max(sum(len(each.dev_euis) for each in state.cohorts) for state in (before, after))
-    await set_plan_reuse(ranch.connection, collar_count <= _MAX_PLAN_REUSE_COLLAR_COUNT)
+    reuses_plans = collar_count <= _MAX_PLAN_REUSE_COLLAR_COUNT
+    if reuses_plans != submission.reuses_plans:
+        await set_plan_reuse(ranch.connection, reuses_plans)
+    is_sole_change = submission.is_sole_change and not ranch.has_due_moves
     await check_new_herd_ids(ranch, before, after)
     change_set = compare_states(before, after)
     await check_reviewed_changes(ranch, change_set, submission.expected_digest)
@@ -66,17 +69,20 @@ async def save_change(
     restore_findings = await protect_lost_versions(ranch, before, after, issue, kind, change_set)
     edit_ids = change_set.list_edit_ids()
     known_edits = await fetch_edits(ranch, edit_ids | {edit.source_edit_id for edit in issue.edits})
+    cache_contents(known_edits.values())
     edits = _build_edits(after, issue, submission.author, known_edits)
     known_edits |= {edit.edit_id: edit for edit in edits}
     if not edit_ids <= known_edits.keys():
         raise HistoryUnavailableError
     is_urgent = any(edit.urgent for edit in edits)
-    if _needs_admission(kind, change_set):
-        await check_queue(ranch, before, issue, is_urgent)
+    queued_count = None
+    if _needs_admission(kind, change_set) and not (is_sole_change and fits_queue_bound(ranch, issue)):
+        queued_count = await check_queue(ranch, before, issue, is_urgent)
 
     holdings = await fetch_affected_holdings(ranch, issue)
+    map_revision = ranch.map_revision if is_sole_change else None
     findings = [
-        *await assess_operation(ranch, kind, before, after, edits, holdings),
+        *await assess_operation(ranch, kind, before, after, edits, holdings, map_revision),
         *list_draft_findings(edits),
         *restore_findings,
         *known_findings,
@@ -89,8 +95,9 @@ async def save_change(
     warnings = build_warnings(findings)
     change_set = add_reviewed_risks(change_set, warnings, submission.expected_digest)
 
-    previous_fences = await _write_issue(ranch, before, issue, edits, holdings, is_rate_limited=not is_urgent)
-    await _start_rollouts(ranch, issue, {move.edit_id for move in change_set.dropped_moves})
+    writes = WriteBatch(ranch.connection)
+    previous_fences = await write_plans(ranch, writes, before, issue, edits, holdings)
+    _start_rollouts(ranch, writes, issue, {move.edit_id for move in change_set.dropped_moves})
     edits = [replace(edit, previous_fence=previous_fences.get(edit.version)) for edit in edits]
     summary = structs.replace(
         details or ChangeSummary(),
@@ -102,12 +109,22 @@ async def save_change(
     header = ChangeHeader(after.change_id, kind, submission.author, after.now)
     outcome = Outcome(ChangeRecord(header, ranch.revision, summary), edits)
     patch = compute_patch(before, after) if kind in get_args(UndoableKind) else None
-    await insert_change(ranch, outcome.change, patch)
+    insert_change(writes, ranch.ranch_id, outcome.change, patch)
+    record_outcome(writes, ranch.ranch_id, submission, outcome)
+    await finish_writes(
+        ranch,
+        writes,
+        before,
+        issue,
+        is_rate_limited=not is_urgent,
+        queued_count=queued_count,
+        is_herd_edit=is_sole_change and kind in _EDIT_KINDS,
+    )
     amended = [each for each in after.release_patches.items() if each[1] != before.release_patches[each[0]]]
     await update_patches(ranch, amended)
     await record_announcements(ranch, after.change_id, findings)
-    await record_outcome(ranch, submission, outcome)
-    await set_plan_reuse(ranch.connection, False)
+    if reuses_plans != submission.reuses_plans:
+        await set_plan_reuse(ranch.connection, submission.reuses_plans)
     return outcome
 
 
@@ -119,8 +136,10 @@ async def save_reissue(
     await protect_lost_versions(ranch, before, after, issue)
     edits = _build_edits(after, issue, SYSTEM_AUTHOR, {})
     holdings = await fetch_affected_holdings(ranch, issue)
-    await _write_issue(ranch, before, issue, edits, holdings, is_rate_limited=is_rate_limited)
-    await _start_rollouts(ranch, issue, set())
+    writes = WriteBatch(ranch.connection)
+    await write_plans(ranch, writes, before, issue, edits, holdings)
+    _start_rollouts(ranch, writes, issue, set())
+    await finish_writes(ranch, writes, before, issue, is_rate_limited=is_rate_limited)
 
 
 async def extend_schedules(ranch: LockedRanch, herd_keys: Collection[str]) -> None:
@@ -131,28 +150,11 @@ async def extend_schedules(ranch: LockedRanch, herd_keys: Collection[str]) -> No
     await save_reissue(ranch, plans, plans, is_rate_limited=False)
 
 
-async def _write_issue(
-    ranch: LockedRanch,
-    before: PlanState,
-    issue: Issue,
-    edits: list[Edit],
-    holdings: Holdings,
-    *,
-    is_rate_limited: bool,
-) -> dict[int, Fence]:
-    """Return the previous fence of each new version that has a handover."""
-    await insert_edits(ranch, edits)
-    previous_fences = await write_plans(ranch, before, issue, holdings)
-    if issue.last_version > before.last_version:
-        await allocate_versions(ranch, issue.last_version, is_rate_limited)
-    return previous_fences
-
-
-async def _start_rollouts(ranch: LockedRanch, issue: Issue, dropped_edit_ids: set[str]) -> None:
+def _start_rollouts(ranch: LockedRanch, writes: WriteBatch, issue: Issue, dropped_edit_ids: set[str]) -> None:
     # The rollout of an edit that no collar has any more ends at once, with its event.
     edit_ids = dropped_edit_ids.difference(*(cohort.edit_ids for cohort in issue.cohorts))
     edit_ids.update(cohort.edit_ids[0] for cohort in issue.cohorts if cohort.has_new_due_version)
-    await start_rollouts(ranch.connection, edit_ids, ranch.plan_time)
+    start_rollouts(writes, edit_ids, ranch.plan_time)
 
 
 def _build_edits(state: PlanState, issue: Issue, author: str, sources: Mapping[str, Edit]) -> list[Edit]:
@@ -188,7 +190,7 @@ def _needs_admission(kind: ChangeKind, change_set: ChangeSet) -> bool:
         return any(each.after.fence_digest and not each.before.release_id for each in change_set.fences)
     digests = [each.after.fence_digest for each in change_set.fences]
     digests += [each.fence_digest for each in change_set.added_moves]
-    return kind in ("edit", "transit", "plan") and any(digests)
+    return kind in _EDIT_KINDS and any(digests)
 
 
 def _summarize_edit(edit: Edit) -> EditSummary:

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from cuesta.storage.connection.database import TIMEOUT_S, Database
 from cuesta.storage.connection.preemption import Priority
+from cuesta.storage.connection.write_batches import WriteBatch
 from cuesta.storage.errors import AlreadyAppliedError, IdempotencyKeyReusedError
 from cuesta.storage.plans.change_records import ChangeHeader, ChangeRecord, ChangeSummary, fetch_change
 from cuesta.storage.plans.edit_records import Edit, fetch_edits
@@ -25,6 +26,8 @@ class Submission:
     expected_digest: str | None = None  # This is the expected digest of the change set.
     attempt: Attempt | None = None
     priority: Priority = "preemptible"
+    is_sole_change: bool = False  # Its transaction changes the ranch only through one `save_change`.
+    reuses_plans: bool = False  # See `Database.write`. No statement before `save_change` may list collars.
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,7 +42,11 @@ async def begin_submission(
 ) -> AsyncIterator[LockedRanch]:
     async with (
         database.write(
-            timeout_s, ranch_id, lock_timeout_s=timeout_s, priority=submission.priority
+            timeout_s,
+            ranch_id,
+            submission.reuses_plans,
+            lock_timeout_s=timeout_s,
+            priority=submission.priority,
         ) as connection,
         roll_back_if(connection, submission.is_dry_run),
     ):
@@ -49,7 +56,7 @@ async def begin_submission(
 async def claim_submission(ranch: LockedRanch, submission: Submission) -> Outcome | None:
     """Return what an earlier attempt saved, or else make this attempt the one that saves."""
     outcome = await find_outcome(ranch, submission)
-    if outcome is None and not await claim_request(ranch.connection, submission.attempt):
+    if outcome is None and not await claim_request(ranch.connection, submission.attempt, is_serialized=True):
         raise AlreadyAppliedError
     return outcome
 
@@ -78,11 +85,11 @@ async def find_outcome(ranch: RanchSnapshot, submission: Submission) -> Outcome 
     return Outcome(await fetch_change(ranch, change_id), edits)
 
 
-async def record_outcome(ranch: LockedRanch, submission: Submission, outcome: Outcome) -> None:
+def record_outcome(writes: WriteBatch, ranch_id: str, submission: Submission, outcome: Outcome) -> None:
     if submission.idempotency_key is not None:
-        await ranch.connection.execute(
-            "INSERT INTO idempotency_keys VALUES ($1, $2, $3, $4, $5)",
-            ranch.ranch_id,
+        writes.add(
+            "inserted_key AS (INSERT INTO idempotency_keys VALUES ($1, $2, $3, $4, $5))",
+            ranch_id,
             submission.idempotency_key,
             submission.request_hash,
             [edit.edit_id for edit in outcome.edits],

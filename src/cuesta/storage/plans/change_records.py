@@ -14,6 +14,7 @@ from cuesta.domain.state import PlanState
 from cuesta.domain.timelines import Patch
 from cuesta.risk.warnings import RiskWarning
 from cuesta.storage.connection.database import Database
+from cuesta.storage.connection.write_batches import WriteBatch
 from cuesta.storage.errors import ConflictError, NotFoundError
 from cuesta.storage.ranches.transactions import LockedRanch, RanchSnapshot
 
@@ -56,17 +57,16 @@ _decode_summary = msgspec.json.Decoder(ChangeSummary).decode
 _decode_patch = msgspec.json.Decoder(Patch).decode
 
 
-async def insert_change(ranch: LockedRanch, change: ChangeRecord, patch: Patch | None) -> None:
-    await ranch.connection.execute(
+def insert_change(writes: WriteBatch, ranch_id: str, change: ChangeRecord, patch: Patch | None) -> None:
+    writes.add(
         f"""
-        WITH change AS (
+        inserted_change AS (
             INSERT INTO changes (
                 ranch_id, {_HEADER_COLUMNS}, revision, herd_keys, summary, patch, reverted_change_ids
             ) VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)
-        )
-        UPDATE herds SET last_change_id = $2 WHERE herd_key = ANY ($7) AND $9 IS NOT NULL
+        ), changed_herds AS (UPDATE herds SET last_change_id = $2 WHERE herd_key = ANY ($7) AND $9 NOTNULL)
         """,
-        ranch.ranch_id,
+        ranch_id,
         *change.header,
         change.revision,
         change.summary.change_set.herd_keys,

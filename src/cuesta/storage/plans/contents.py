@@ -1,6 +1,6 @@
 """Reads what edits assign. Edits never change, and each read of a herd needs those of its whole plan."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from cachetools import FIFOCache
 
@@ -27,6 +27,10 @@ async def fetch_contents(connection: Connection, edit_ids: Collection[str]) -> d
         )
         contents[edit_id] = _contents[edit_id] = content
     return {edit_id: content or MoveContent() for edit_id, content in contents.items()}
+
+
+def cache_contents(edits: Iterable[Edit]) -> None:
+    _contents.update((edit.edit_id, convert_edit(edit)) for edit in edits)
 
 
 def convert_edit(edit: Edit) -> MoveContent:

@@ -10,6 +10,7 @@ from cachetools import FIFOCache
 
 from cuesta.domain.state import EditDraft, PlanState
 from cuesta.protocol.fence import Fence
+from cuesta.storage.connection.write_batches import WriteBatch, encode_bytea
 from cuesta.storage.errors import NotFoundError
 from cuesta.storage.ranches.transactions import LockedRanch, RanchSnapshot
 
@@ -34,13 +35,20 @@ class Edit(EditDraft):
 
 
 _FIELD_NAMES = [field.name for field in fields(Edit) if field.name != "previous_fence"]
-EDIT_COLUMNS = ", ".join(name for name in _FIELD_NAMES if name not in ("submitted_geometry", "warnings")) + (
+_JSON_NAMES = "submitted_geometry", "warnings"
+_PLAIN_COLUMNS = ", ".join(name for name in _FIELD_NAMES if name not in _JSON_NAMES)
+EDIT_COLUMNS = _PLAIN_COLUMNS + (
     ", warnings::text, coalesce(pruned_previous_fence, (SELECT previous_fence FROM versions v"
     " WHERE v.ranch_id = edits.ranch_id AND v.version = edits.version LIMIT 1)) AS previous_fence"
 )
-_INSERT_EDIT = "INSERT INTO edits (ranch_id, {}) VALUES ($1, {})".format(
-    ", ".join(_FIELD_NAMES), ", ".join(f"${index + 2}" for index in range(len(_FIELD_NAMES)))
-)
+# The JSON values are nested as text, because `json_populate_recordset` refuses a string with a NUL.
+_INSERT_EDITS = f"""
+    inserted_edits AS (
+        INSERT INTO edits (ranch_id, {_PLAIN_COLUMNS}, submitted_geometry, warnings)
+        SELECT $1, {_PLAIN_COLUMNS}, (submitted_geometry #>> '{{}}')::json, (warnings #>> '{{}}')::json
+        FROM json_populate_recordset(NULL::edits, $2)
+    )
+"""
 _COPY_EDITS = """
     INSERT INTO edits (edit_id, herd_key, herd_id, is_copy, ranch_id, {0})
     SELECT copy.edit_id, copy.herd_key, copy.herd_id, true, ranch_id, {0}
@@ -84,11 +92,14 @@ async def fetch_edit(ranch: RanchSnapshot, edit_id: str) -> Edit:
     return edits[edit_id]
 
 
-async def insert_edits(ranch: LockedRanch, edits: Sequence[Edit]) -> None:
-    rows = [vars(edit) | {"fence": edit.fence.to_bytes()} for edit in edits]
-    await ranch.connection.executemany(
-        _INSERT_EDIT, [(ranch.ranch_id, *(row[name] for name in _FIELD_NAMES)) for row in rows]
-    )
+def insert_edits(writes: WriteBatch, ranch_id: str, edits: Sequence[Edit]) -> None:
+    writes.add(_INSERT_EDITS, ranch_id, list(map(_describe_row, edits)))
+
+
+def _describe_row(edit: Edit) -> dict[str, object]:
+    row = {name: getattr(edit, name) for name in _FIELD_NAMES}
+    texts = {name: msgspec.json.encode(row[name]).decode() for name in _JSON_NAMES if row[name] is not None}
+    return row | texts | {"fence": encode_bytea(edit.fence.to_bytes())}
 
 
 async def copy_edits(ranch: LockedRanch, state: PlanState) -> None:

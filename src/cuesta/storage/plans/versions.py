@@ -14,9 +14,8 @@ from asyncpg import Record
 
 from cuesta.domain.handovers import Handover, VersionFence
 from cuesta.domain.schedules import VERSION_BURST
-from cuesta.protocol.fence import MAX_VERSION, Assignment
+from cuesta.protocol.fence import Assignment
 from cuesta.storage.connection.database import Connection
-from cuesta.storage.errors import ConflictError, VersionRateError
 from cuesta.storage.plans.edit_records import decode_fence
 from cuesta.storage.ranches.transactions import LockedRanch, RanchSnapshot
 
@@ -29,26 +28,15 @@ VERSION_CEILING = (
     f"({INITIAL_VERSION_CEILING} + "
     f"floor(date_part('epoch', clock_timestamp() - {_CEILING_START}) / {VERSION_INTERVAL_S}))::integer"
 )
+# A rate-limited operation may raise a ranch's counter up to this version.
+SELECT_VERSION_LIMIT = f"""
+    SELECT greatest({VERSION_CEILING}, version_offset + {VERSION_CEILING} / 2 + {VERSION_BURST})
+    FROM installation
+"""
 
 _PREDECESSORS = """(
     SELECT fences FROM predecessor_sets s WHERE s.ranch_id = v.ranch_id AND set_id = predecessor_set_id
 ) AS predecessors"""
-
-
-async def allocate_versions(ranch: LockedRanch, last_version: int, is_rate_limited: bool) -> None:
-    """Raise the counter to `last_version`."""
-    if last_version > MAX_VERSION:
-        raise ConflictError(f"ranch {ranch.ranch_id!r} has used all {MAX_VERSION} versions")
-    limit = await ranch.connection.fetchval(
-        f"""
-        UPDATE ranches SET last_version = $2 FROM installation WHERE ranch_id = $1
-        RETURNING greatest({VERSION_CEILING}, version_offset + {VERSION_CEILING} / 2 + {VERSION_BURST})
-        """,
-        ranch.ranch_id,
-        last_version,
-    )
-    if is_rate_limited and last_version > limit:
-        raise VersionRateError(2 * VERSION_INTERVAL_S)
 
 
 async def skip_versions(ranch: LockedRanch, last_version: int) -> None:

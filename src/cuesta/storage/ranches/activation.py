@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 from cuesta.domain.schedules import MIN_MOVE_HORIZON, OVERTAKEN_MOVE_KEY, Schedule
 from cuesta.storage.connection.database import Connection
+from cuesta.storage.connection.write_batches import WriteBatch
 
 OVERDUE_AFTER_S = 3600  # Farmers plan on an hour for a rollout.
 
@@ -19,6 +20,16 @@ _SET_NEXT_DUE_TIME = """
         SELECT min(starts_at) FROM herds, json_to_recordset(moves) AS move (starts_at float8)
         WHERE ranch_id = $1 AND starts_at > plan_time
     )) WHERE ranch_id = $1
+"""
+
+_START_ROLLOUTS = f"""
+    started_rollouts AS (
+        INSERT INTO rollouts (ranch_id, edit_id, due_at)
+        SELECT ranch_id, edit_id, greatest(activate_at, $2::float8) + {OVERDUE_AFTER_S}
+        FROM edits WHERE edit_id = ANY ($1)
+        ON CONFLICT (edit_id) DO UPDATE
+        SET due_at = coalesce(rollouts.due_at, excluded.due_at), recheck_at = NULL
+    )
 """
 
 
@@ -62,20 +73,12 @@ async def activate_due_moves(
             ranch_id,
             due_versions,
         )
-        await start_rollouts(connection, edit_ids, min(update[4][0] for update in updates))
+        writes = WriteBatch(connection)
+        start_rollouts(writes, edit_ids, min(update[4][0] for update in updates))
+        await writes.flush()
     await connection.execute(_SET_NEXT_DUE_TIME, ranch_id)
     return herd_keys
 
 
-async def start_rollouts(connection: Connection, edit_ids: Collection[str], started_at: float) -> None:
-    await connection.execute(
-        """
-        INSERT INTO rollouts (ranch_id, edit_id, due_at)
-        SELECT ranch_id, edit_id, greatest(activate_at, $2::float8) + $3 FROM edits WHERE edit_id = ANY ($1)
-        ON CONFLICT (edit_id) DO UPDATE
-        SET due_at = coalesce(rollouts.due_at, excluded.due_at), recheck_at = NULL
-        """,
-        edit_ids,
-        started_at,
-        OVERDUE_AFTER_S,
-    )
+def start_rollouts(writes: WriteBatch, edit_ids: Collection[str], started_at: float) -> None:
+    writes.add(_START_ROLLOUTS, edit_ids, started_at)

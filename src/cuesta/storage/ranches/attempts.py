@@ -25,14 +25,15 @@ BACKLOG_DURATION_S = 1.0  # A resumed process reads all waiting requests within 
 UNKEYED_ID_BYTES = 16  # The id of a request with a key is longer.
 _MAX_DELAY_S = 30 * 86400.0  # No connection outlasts this, so an older send time comes from an unset clock.
 
-_INSERT_REQUEST = """
-    INSERT INTO decided_requests (request_id, ranch_id, received_at) VALUES ($1, $2, $3)
-    ON CONFLICT (request_id) DO UPDATE SET decided_at = now() WHERE false RETURNING true
+_RETURN_TIME = "RETURNING date_part('epoch', clock_timestamp())"
+_INSERT_REQUEST = f"""
+    INSERT INTO decided_requests (request_id, ranch_id, received_at, key_id) VALUES ($1, $2, $3, $4)
+    ON CONFLICT (request_id) DO UPDATE SET decided_at = now() WHERE false {_RETURN_TIME}
 """  # A conflict only locks the row.
-_REPLACE_REFUSAL = """
+_COMPLETE_REQUEST = f"""
     UPDATE decided_requests
-    SET ranch_id = $2, received_at = $3, decided_at = now(), refusal = NULL, refused_until = NULL
-    WHERE request_id = $1
+    SET ranch_id = $2, received_at = $3, key_id = $4, decided_at = now(), refusal = NULL, refused_until = NULL
+    WHERE request_id = $1 {_RETURN_TIME}
 """
 # A request without a key is never repeated, so only the arrival of the latest one matters.
 _DELETE_PREVIOUS_UNKEYED = f"""
@@ -76,16 +77,19 @@ class Attempt(NamedTuple):
     key_id: bytes | None = None  # Unlike `request_id`, this omits the query and the body.
 
 
-async def claim_request(connection: Connection, attempt: Attempt | None) -> bool:
+async def claim_request(connection: Connection, attempt: Attempt | None, is_serialized: bool = False) -> bool:
     """Record in this transaction that the request is applied. Return False if another attempt applied it.
 
     Call it with the locks that order the write, so that no later write can commit after the checks.
+    `is_serialized` states that those locks exclude the other attempts of the request.
     """
     if attempt is None:
         return True
-    values = attempt.request_id, attempt.ranch_id, attempt.received_at
     stored = None
-    if not await connection.fetchval(_INSERT_REQUEST, *values):
+    # Concurrent insertions of one request could conflict in `key_id` before they do in `request_id`.
+    key_id = attempt.key_id if is_serialized else None
+    database_time = await _write_request(connection, _INSERT_REQUEST, attempt._replace(key_id=key_id))
+    if database_time is None:
         query = """
             SELECT refusal, refused_until, received_at, clock_ids FROM decided_requests WHERE request_id = $1
         """
@@ -97,26 +101,23 @@ async def claim_request(connection: Connection, attempt: Attempt | None) -> bool
             *(stored["clock_ids"] or ()),
         ]:
             raise RecordedRefusalError(stored["refusal"])
-        await connection.execute(_REPLACE_REFUSAL, *values)
-    if attempt.key_id:
-        await _claim_key(connection, attempt)
-    else:
-        await connection.execute(_DELETE_PREVIOUS_UNKEYED, *values[1:])
-    await _reject_stale_attempt(connection, attempt, stored)
+    if database_time is None or key_id != attempt.key_id:
+        database_time = await _write_request(connection, _COMPLETE_REQUEST, attempt)
+    if not attempt.key_id:
+        await connection.execute(_DELETE_PREVIOUS_UNKEYED, attempt.ranch_id, attempt.received_at)
+    await _reject_stale_attempt(connection, attempt, stored, database_time)
     return True
 
 
 async def _reject_stale_attempt(
-    connection: Connection, attempt: Attempt, refused: asyncpg.Record | None
+    connection: Connection, attempt: Attempt, refused: asyncpg.Record | None, database_time: float
 ) -> None:
     """An attempt is stale if, since it was sent, its path was interrupted or a later write overtook it.
 
     One that has only queued in running processes is concurrent with later writes, since its client waits.
     """
-    if attempt.find_interruption:
-        database_time = await connection.fetchval("SELECT date_part('epoch', clock_timestamp())")
-        if reason := await attempt.find_interruption(database_time):
-            raise StaleAttemptError(reason)
+    if attempt.find_interruption and (reason := await attempt.find_interruption(database_time)):
+        raise StaleAttemptError(reason)
     if attempt.max_wait_s:
         sent_at, error_type = attempt.received_at - attempt.max_wait_s, StaleAttemptError
     elif attempt.is_send_time_binding and _was_delayed(attempt, refused):
@@ -128,10 +129,12 @@ async def _reject_stale_attempt(
         raise error_type("it was delayed, and a later change is already saved")
 
 
-async def _claim_key(connection: Connection, attempt: Attempt) -> None:
-    query = "UPDATE decided_requests SET key_id = $2 WHERE request_id = $1"
+async def _write_request(connection: Connection, statement: str, attempt: Attempt) -> Any:
+    """Return the database's time, or None if `statement` has written no row."""
     try:
-        await connection.execute(query, attempt.request_id, attempt.key_id)
+        return await connection.fetchval(
+            statement, attempt.request_id, attempt.ranch_id, attempt.received_at, attempt.key_id
+        )
     except asyncpg.UniqueViolationError:
         raise IdempotencyKeyReusedError("the Idempotency-Key was used for a different request") from None
 

@@ -82,18 +82,6 @@ async def check_revision(
         raise ConflictError(message, "feature_changed", name=feature.name)
 
 
-async def fetch_edit_features(
-    connection: Connection, ranch_id: str, paddock_ids: Sequence[str], paddock_names: Sequence[str]
-) -> list[FeatureRecord]:
-    """Return all water points, and the paddocks of `paddock_ids` and `paddock_names`."""
-    query = f"""
-        {_SELECT} AND (kind = 'water_point' OR feature_id = ANY ($2) OR name = ANY ($3)) ORDER BY feature_id
-    """
-    return [
-        FeatureRecord(*row) for row in await connection.fetch(query, ranch_id, paddock_ids, paddock_names)
-    ]
-
-
 async def get_feature(database: Database, ranch_id: str, kind: str, feature_id: str) -> FeatureRecord:
     rows = await database.fetch(_SELECT_ONE, ranch_id, kind, feature_id)
     if not rows:

@@ -1,5 +1,6 @@
 """Loads a ranch's hazards and paddocks for assessments, and caches them until the map changes."""
 
+from collections.abc import Iterable
 from uuid import UUID
 
 from cachetools import LRUCache
@@ -12,23 +13,40 @@ from cuesta.storage.ranches.transactions import RanchSnapshot
 _CACHE_SIZE = 32 * 2**20
 _MIN_ENTRY_SIZE = 2**13
 
+_EMPTY_MAP = RanchMap()
 _maps: LRUCache[str, tuple[UUID, RanchMap]] = LRUCache(
     _CACHE_SIZE, getsizeof=lambda entry: min(entry[1].geojson_length + _MIN_ENTRY_SIZE, _CACHE_SIZE)
 )
 
+# $1 is the ranch's id.
+MAP_FEATURES = """ARRAY(
+    SELECT (kind, feature_id, name, geometry::text) FROM map_features
+    WHERE ranch_id = $1 AND kind <> 'water_point' ORDER BY feature_id
+)"""
 
-async def load_ranch_map(ranch: RanchSnapshot) -> RanchMap:
+
+async def load_ranch_map(ranch: RanchSnapshot, revision: UUID | None = None) -> RanchMap:
+    """`revision` is the map's present one, if the caller knows it."""
     connection, ranch_id = ranch.connection, ranch.ranch_id
-    revision = await connection.fetchval("SELECT map_revision FROM ranches WHERE ranch_id = $1", ranch_id)
-    cached_revision, ranch_map = _maps.get(ranch_id, (None, None))
-    if ranch_map is None or cached_revision != revision:
-        rows = await connection.fetch(
-            """
-            SELECT kind, feature_id, name, geometry::text FROM map_features
-            WHERE ranch_id = $1 AND kind <> 'water_point' ORDER BY feature_id
-            """,
-            ranch_id,
-        )
-        ranch_map = await compute_in_transaction(connection, RanchMap, map(MapFeature._make, rows))
-        _maps[ranch_id] = revision, ranch_map
+    query = "SELECT map_revision FROM ranches WHERE ranch_id = $1"
+    revision = revision or await connection.fetchval(query, ranch_id)
+    cached_revision, ranch_map = get_cached_map(ranch_id)
+    if cached_revision == revision:
+        return ranch_map
+    rows = await connection.fetchval(f"SELECT {MAP_FEATURES}", ranch_id)
+    return cache_map(ranch_id, revision, await compute_in_transaction(connection, build_map, rows))
+
+
+def get_cached_map(ranch_id: str) -> tuple[UUID | None, RanchMap]:
+    """Return a revision and its map. The revision is None if no map is cached."""
+    return _maps.get(ranch_id) or (None, _EMPTY_MAP)
+
+
+def build_map(rows: Iterable[Iterable[str]]) -> RanchMap:
+    """Convert the value of `MAP_FEATURES`."""
+    return RanchMap(map(MapFeature._make, rows))
+
+
+def cache_map(ranch_id: str, revision: UUID, ranch_map: RanchMap) -> RanchMap:
+    _maps[ranch_id] = revision, ranch_map
     return ranch_map

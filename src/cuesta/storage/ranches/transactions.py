@@ -3,6 +3,7 @@
 from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
+from uuid import UUID
 
 from cuesta.storage.connection.database import (
     BULK_TIMEOUT_S,
@@ -31,6 +32,10 @@ class LockedRanch(RanchSnapshot):
     revision: int
     queue_limit: int
     version_floor: int  # This is the highest version that can have been issued before a restore.
+    # The next three describe the ranch at the time of the lock.
+    has_due_moves: bool  # Taking the lock has recorded them, so it has changed collars.
+    queue_bound: int | None
+    map_revision: UUID
 
 
 @asynccontextmanager
@@ -69,7 +74,7 @@ async def lock_ranch(connection: Connection, ranch_id: str, now: float) -> Locke
         """
         UPDATE ranches SET revision = revision + 1, plan_time = greatest(plan_time, $2) WHERE ranch_id = $1
         RETURNING plan_time, revision, queue_limit, (SELECT version_floor FROM installation),
-            next_due_at <= plan_time AS has_due_moves
+            (next_due_at <= plan_time) IS TRUE, queue_bound, map_revision
         """,
         ranch_id,
         now,
@@ -77,8 +82,8 @@ async def lock_ranch(connection: Connection, ranch_id: str, now: float) -> Locke
     if row is None:
         raise RanchNotFoundError(ranch_id)
     get_changed_ranch_ids(connection).add(ranch_id)
-    ranch = LockedRanch(connection, ranch_id, now, *row[:4])
-    if row["has_due_moves"] and (
+    ranch = LockedRanch(connection, ranch_id, now, *row)
+    if ranch.has_due_moves and (
         herd_keys := await activate_due_moves(connection, ranch_id, ranch.plan_time, ranch.revision)
     ):
         from cuesta.storage.operations.saving import extend_schedules  # That module imports this one.

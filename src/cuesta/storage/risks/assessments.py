@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence, Set
 from dataclasses import replace
 from typing import NamedTuple
+from uuid import UUID
 
 from cuesta.domain.change_sets import ChangeKind
 from cuesta.domain.holdings import HoldingGroup, Holdings
@@ -35,6 +36,7 @@ async def assess_operation(
     after: PlanState,
     new_edits: Sequence[Edit],
     holdings: Holdings,
+    map_revision: UUID | None = None,
 ) -> list[Finding]:
     """Return the new risks. `holdings` must include each collar whose plan changes."""
     for dev_eui, replaced_dev_eui in after.replaced_dev_euis.items():
@@ -44,7 +46,7 @@ async def assess_operation(
     # An emergency release leaves no fence and adds no collar, so it never waits for a large map.
     has_fence = any(move.fence_digest for move in _list_moves(after))
     has_new_collar = any(cohort.cohort_id is None for cohort in after.cohorts)
-    ranch_map = await load_ranch_map(ranch) if has_fence or has_new_collar else RanchMap()
+    ranch_map = await load_ranch_map(ranch, map_revision) if has_fence or has_new_collar else RanchMap()
     findings = await compute_in_transaction(
         ranch.connection, assess_change, before, after, ranch_map, circumstances
     )
@@ -114,7 +116,7 @@ async def _load_circumstances(
 
 async def _find_uncertain_collars(ranch: RanchSnapshot, groups: Sequence[HoldingGroup]) -> frozenset[str]:
     query = """
-        SELECT EXISTS (
+        SELECT EXISTS (SELECT FROM contacts WHERE capabilities IS NULL) AND EXISTS (
             SELECT FROM collars c
             WHERE ranch_id = $1 AND (SELECT capabilities IS NULL FROM contacts WHERE dev_eui = c.dev_eui)
         )

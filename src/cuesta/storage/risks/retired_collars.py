@@ -18,7 +18,14 @@ from cuesta.storage.ranches.transactions import LockedRanch
 from cuesta.storage.risks.holdings import fetch_holdings
 
 # All of the ranch's collars are locked at once, because the release goes on to lock the active ones.
-_LOCK_COLLARS = "SELECT FROM collars WHERE ranch_id = $1 ORDER BY dev_eui FOR NO KEY UPDATE"
+# The result is 0 if none is retired.
+_LOCK_COLLARS = """
+    SELECT count(*) FROM (
+        SELECT FROM collars
+        WHERE ranch_id = $1 AND EXISTS (SELECT FROM collars WHERE ranch_id = $1 AND retired_at IS NOT NULL)
+        ORDER BY dev_eui FOR NO KEY UPDATE
+    ) AS locked
+"""
 
 # A restore can have lost the fence of any collar that it brought back.
 _ASSIGN_RELEASE = f"""
@@ -59,8 +66,7 @@ async def update_retired_collars(
     if kind == "undo" and find_release_id(before) and not find_release_id(after):
         # A collar that reports next week must not lose its fence to an emergency that is over.
         plans = (await load_plans(ranch, with_collars=False)).put_herds(after.herds.values())
-        if not find_release_id(plans):
-            await ranch.connection.execute(_LOCK_COLLARS, ranch.ranch_id)
+        if not find_release_id(plans) and await ranch.connection.fetchval(_LOCK_COLLARS, ranch.ranch_id):
             await ranch.connection.execute(_WITHDRAW_RELEASE, ranch.ranch_id, ranch.revision, ranch.plan_time)
     return []
 
@@ -87,7 +93,8 @@ async def _assign_release(ranch: LockedRanch, version: int, edit_id: str, dev_eu
 
 
 async def _release_collars(ranch: LockedRanch, release: Edit) -> list[Finding]:
-    await ranch.connection.execute(_LOCK_COLLARS, ranch.ranch_id)
+    if not await ranch.connection.fetchval(_LOCK_COLLARS, ranch.ranch_id):
+        return []
     return _list_release_findings(await _assign_release(ranch, release.version, release.edit_id, None))
 
 
