@@ -12,6 +12,7 @@ import sys
 from datetime import timedelta
 
 import pytest
+import yaml
 
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.operations.deploy import render_configuration
@@ -30,6 +31,7 @@ from cuesta.deploy.hosts.installation import (
 )
 from cuesta.deploy.hosts.rendering import OPERATOR_FILES, remove_added_host, write_deployment
 from cuesta.deploy.hosts.rotation import advance_rotation
+from cuesta.deploy.hosts.sizing import add_local_parameters, compute_parameters
 from cuesta.deploy.process import Command, run_command
 from cuesta.deploy.programs import find_program
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
@@ -155,6 +157,23 @@ def test_each_secret_is_only_in_private_files_of_the_services_that_use_it(tmp_pa
         paths = [path for path, content in files.items() if secret in content]
         assert {path.parent.name for path in paths} == set(expected_services[name])
         assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {0o600}
+
+
+@pytest.mark.parametrize(
+    ("memory_gib", "disk_gib", "expected"),
+    [
+        (3.8, 500, {}),
+        (31, 32, {"shared_buffers": "8GB"}),
+        (31, 160, {"shared_buffers": "8GB", "max_wal_size": "20GB"}),
+        (500, 4000, {"shared_buffers": "16GB", "max_wal_size": "64GB"}),
+    ],
+)
+def test_the_database_is_sized_to_its_host(tmp_path, memory_gib, disk_gib, expected):
+    rendered = (write_deployment(HOSTS, tmp_path, 443)[1] / "etc/cuesta/database/patroni.yml").read_text()
+    installed = add_local_parameters(rendered, compute_parameters(memory_gib * 2**30, disk_gib * 2**30))
+    expected_config = yaml.safe_load(rendered)
+    expected_config["postgresql"]["parameters"] |= expected
+    assert yaml.safe_load(installed) == expected_config
 
 
 def test_database_unit_checks_its_disk_against_the_other_hosts_before_patroni_starts(tmp_path):

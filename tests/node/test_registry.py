@@ -68,7 +68,7 @@ async def test_the_load_of_an_edit_passes_the_complete_loads_of_a_takeover(monke
 
     monkeypatch.setattr("cuesta.node.ranches.registry.load_ranch", load_ranch)
     ranches = Ranches(
-        Mock(delivery=DeliverySettings()), None, Ownership("a"), BackgroundTasks(), Mock(), Mock()
+        Mock(delivery=DeliverySettings()), Mock(), Ownership("a"), BackgroundTasks(), Mock(), Mock()
     )
     await ranches.start_load(ranches.activate("edited"))
     ranch_ids = [*map(str, range(10)), "edited"]

@@ -109,7 +109,7 @@ class Node:
         outcomes = OutcomeCounts()
         self.ranches = ranches = Ranches(
             settings,
-            database,
+            database.urgent,
             ownership,
             tasks,
             self._hints,
@@ -138,7 +138,7 @@ class Node:
         self._clock_corrections = clock_corrections.ClockCorrections(database, ranches, clock, self.clock)
         first_contacts = FirstContacts(database, ranches, tasks)
         self._contact_writes = contact_writes.ContactWrites(
-            database, ranches, first_contacts, self._loop_monitor
+            database.urgent, ranches, first_contacts, self._loop_monitor
         )
         self._track_writes = track_writes.TrackWrites(database, ranches, self.clock)
         late_reports = LateReports(database.urgent, settings.fleet_key, self.clock, tasks)

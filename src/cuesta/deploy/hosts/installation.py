@@ -20,6 +20,7 @@ from cuesta.deploy.files import read_environment, read_state, write_private_file
 from cuesta.deploy.hosts import layout
 from cuesta.deploy.hosts.checks import list_store_problems, list_untested_packages
 from cuesta.deploy.hosts.layout import BIN_DIRECTORY, CONFIG_ROOT, HostManifest, rebase_path
+from cuesta.deploy.hosts.sizing import add_local_parameters, compute_parameters
 from cuesta.deploy.probes import create_client
 from cuesta.deploy.programs import link_programs, replace_link
 
@@ -151,12 +152,21 @@ async def _wait_for_other_hosts(directory: Path, manifest: HostManifest) -> None
         ) from None
 
 
+def _size_database() -> dict[str, str]:
+    data_directory = layout.STATE_ROOT / "database"
+    existing_directory = next(filter(Path.exists, [data_directory, *data_directory.parents]))
+    return compute_parameters(psutil.virtual_memory().total, shutil.disk_usage(existing_directory).total)
+
+
 def _copy_files(directory: Path) -> None:
     for source in filter(Path.is_file, (directory / "etc").rglob("*")):
         target = "/" / source.relative_to(directory)
-        if not target.exists() or target.read_text() != source.read_text():
+        content = source.read_text()
+        if target.name == "patroni.yml":
+            content = add_local_parameters(content, _size_database())
+        if not target.exists() or target.read_text() != content:
             target.parent.mkdir(parents=True, exist_ok=True)
-            write_private_file(target, source.read_text())
+            write_private_file(target, content)
             if not target.is_relative_to(CONFIG_ROOT):
                 target.chmod(0o644)
     run_program("systemd-sysusers", layout.SYSUSERS_PATH)

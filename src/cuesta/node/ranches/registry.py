@@ -41,6 +41,7 @@ from cuesta.service.overload import CATCH_UP_TIMEOUT_S
 from cuesta.service.runtime.clock import SystemClock
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.service.settings import NodeSettings
+from cuesta.storage.connection.admission import WorkClass
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.connection.database import Database
 from cuesta.storage.delivery.changes import RanchChanges, list_revisions, load_ranch
@@ -427,7 +428,9 @@ class Ranches:
         since_revision = 0 if ranch.needs_complete_load else ranch.revision or 0
         if not since_revision:
             ranch.reload_started_at = time.monotonic()
-        changes = await load_ranch(self._database, ranch.ranch_id, self._settings.fleet_key, since_revision)
+        # A change can be a release, and the store has admitted it already. Only complete loads are paced.
+        database = self._database if since_revision else self._database.create_view(WorkClass.NORMAL)
+        changes = await load_ranch(database, ranch.ranch_id, self._settings.fleet_key, since_revision)
         network_ids = changes.network_id, changes.previous_network_id
         if not changes.is_complete and network_ids != ranch.network_ids:
             ranch.invalidate()

@@ -1,0 +1,31 @@
+"""Sizes PostgreSQL to the host on which it is installed. The rendering machine does not know the hosts."""
+
+import json
+import re
+
+from cuesta.deploy.configuration import POSTGRESQL_PARAMETERS
+
+_GIB = 2**30
+_MAX_CACHE_GIB = 16  # The rows that five million collars keep changing take less.
+_LOCAL_PARAMETERS = re.compile(r"^(  parameters: )(\{.*\})$", re.MULTILINE)
+
+
+def compute_parameters(memory_bytes: int, disk_bytes: int) -> dict[str, str]:
+    """Return the parameters that a host of this size raises above `POSTGRESQL_PARAMETERS`."""
+    cache_gib = min(round(memory_bytes / _GIB / 4), _MAX_CACHE_GIB)
+    # Each checkpoint makes the server log the cached pages whole again, so a larger cache needs rarer ones.
+    sizes_gib = {"shared_buffers": cache_gib, "max_wal_size": min(4 * cache_gib, disk_bytes // _GIB // 8)}
+    return {
+        name: f"{size_gib}GB"
+        for name, size_gib in sizes_gib.items()
+        if size_gib > int(POSTGRESQL_PARAMETERS[name].removesuffix("GB"))
+    }
+
+
+def add_local_parameters(patroni_config: str, parameters: dict[str, str]) -> str:
+    """A node's own parameters take precedence over those that the cluster keeps in etcd."""
+    if not parameters:
+        return patroni_config
+    return _LOCAL_PARAMETERS.sub(
+        lambda match: match[1] + json.dumps(parameters | json.loads(match[2])), patroni_config
+    )
