@@ -91,6 +91,22 @@ async def test_a_silent_server_is_abandoned_sooner_if_there_is_another():
     assert [attempt.status for attempt in attempts] == [None, 200]
 
 
+async def test_a_new_request_avoids_a_server_that_leaves_an_earlier_one_unanswered(monkeypatch):
+    monkeypatch.setattr("cuesta.client.transport._SILENCE_TIMEOUT_S", 0)
+    attempts = []
+    async with (
+        serve_responses(NO_RESPONSE) as (silent_url, silent_heads),
+        serve_responses(*[build_response(200)] * 2) as (url, _),
+        CuestaClient(
+            [silent_url, url], "token", retry=RetryPolicy(failover_timeout_s=2), on_attempt=attempts.append
+        ) as client,
+    ):
+        ranch = client.select_ranch("loma")
+        await asyncio.gather(ranch.retire_collar("0" * 16), ranch.retire_collar("1" * 16))
+    assert len(silent_heads) == 1
+    assert sorted(attempt.status or 0 for attempt in attempts) == [0, 200, 200]
+
+
 async def test_url_that_timed_out_is_skipped_after_a_503():
     async with (
         serve_responses(NO_RESPONSE, NO_RESPONSE) as (silent_url, _),

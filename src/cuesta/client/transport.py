@@ -19,6 +19,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
 from http import HTTPStatus
+from math import inf
 
 import msgspec
 from pydantic import ValidationError
@@ -52,6 +53,8 @@ _MAX_BACKOFF_DOUBLINGS = 5
 _CONNECT_TIMEOUT = timedelta(seconds=3)
 # Otherwise each 503 of a database failover can send the client back to a partitioned host.
 _UNRESPONSIVE_URL_BACKOFF_S = 30.0
+# While a URL has answered nothing for this long, other requests do not wait for its timeout too.
+_SILENCE_TIMEOUT_S = 2.0
 # This rate extends the attempt timeout for the transfer and the parsing of a large file.
 _MIN_UPLOAD_BYTES_PER_S = 30_000
 
@@ -190,6 +193,7 @@ class Transport:
         self._base_urls = [_normalize_base_url(url) for url in base_urls]
         self._url_index = 0
         self._url_backoff_deadlines = [0.0] * len(base_urls)
+        self._silence_start_times: dict[int, float] = {}  # By URL index, since its latest attempt ended.
         self._token = token
         self.has_cancelled_write = False  # Such a write may have been saved.
         self._retry = retry
@@ -223,6 +227,8 @@ class Transport:
         timeout_s = self._retry.attempt_timeout_s
         if len(self._base_urls) > 1 and self._retry.failover_timeout_s < self._retry.timeout_s:
             timeout_s = min(timeout_s, self._retry.failover_timeout_s)
+        if time.monotonic() - self._silence_start_times.get(self._url_index, inf) > _SILENCE_TIMEOUT_S:
+            self._url_index = self._select_next_url_index(self._url_index, has_response=False)
         while True:
             attempt = await self._send_with_failover(request, timeout_s)
             if attempt.status is None:
@@ -260,8 +266,12 @@ class Transport:
 
     async def _send_with_failover(self, request: Request, timeout_s: float) -> Attempt:
         url_index = self._url_index
-        # Without the shield, pyreqwest loses a cancellation that races with the response.
-        attempt = await asyncio.shield(self._send_once(request, self._base_urls[url_index], timeout_s))
+        self._silence_start_times.setdefault(url_index, time.monotonic())
+        try:
+            # Without the shield, pyreqwest loses a cancellation that races with the response.
+            attempt = await asyncio.shield(self._send_once(request, self._base_urls[url_index], timeout_s))
+        finally:
+            self._silence_start_times.pop(url_index, None)
         shortest_timeout_s = min(_CONNECT_TIMEOUT.total_seconds(), timeout_s)
         if attempt.status is None and attempt.finished_at - attempt.started_at >= shortest_timeout_s:
             self._url_backoff_deadlines[url_index] = attempt.finished_at + _UNRESPONSIVE_URL_BACKOFF_S
