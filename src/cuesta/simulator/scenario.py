@@ -6,7 +6,9 @@ Unknown keys are errors. Times are simulated seconds. docs/reference/scenarios.m
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field
+from msgspec.structs import replace
 
+from cuesta.domain.network_ids import DEFAULT_NETWORK_ID
 from cuesta.lorawan.duty_cycle import DutyCycleModel
 from cuesta.lorawan.regions import REGIONS, RegionName
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
@@ -224,6 +226,14 @@ class NetworkServerSettings(_Table, frozen=True):
             raise ValueError("basics_station requires enforce_duty_cycle")
 
 
+class NetworkSettings(_Table, frozen=True):
+    """A further network. A key that its tables omit has the value of the default network."""
+
+    id: Annotated[str, Meta(pattern=r"\A[a-z0-9][a-z0-9-]{0,27}\Z")]
+    radio: RadioSettings = field(default_factory=RadioSettings)
+    network_server: NetworkServerSettings = field(default_factory=NetworkServerSettings)
+
+
 class BackendSettings(_Table, frozen=True):
     node_count: Annotated[int, Meta(ge=1, le=16)] = 3
     database_node_count: Literal[1, 3] = 1
@@ -266,10 +276,15 @@ class Fault(_Table, frozen=True):
     target: FaultTarget
     duration_s: PositiveSeconds | None = None  # None means that the target never recovers.
     count: Annotated[int, Meta(ge=1)] = 1
+    network: str | None = None  # None selects the servers of all networks.
 
     def __post_init__(self) -> None:
-        if self.target in ("network_server", "gateway") and self.action != "kill":
-            raise ValueError(f'target "{self.target}" supports only action "kill", not "{self.action}"')
+        if self.target == "gateway" and self.action != "kill":
+            raise ValueError(f'target "gateway" supports only action "kill", not "{self.action}"')
+        if self.target == "network_server" and self.action not in ("kill", "pause"):
+            raise ValueError(f'target "network_server" supports only "kill" and "pause", not "{self.action}"')
+        if self.network and self.target != "network_server":
+            raise ValueError('network requires target "network_server"')
 
 
 class Scenario(_Table, frozen=True):
@@ -281,12 +296,17 @@ class Scenario(_Table, frozen=True):
     radio: RadioSettings = field(default_factory=RadioSettings)
     collar: CollarSettings = field(default_factory=CollarSettings)
     network_server: NetworkServerSettings = field(default_factory=NetworkServerSettings)
+    networks: Annotated[tuple[NetworkSettings, ...], Meta(max_length=31)] = ()
     backend: BackendSettings = field(default_factory=BackendSettings)
     edits: tuple[EditWave, ...] = ()
     operations: OperationSettings = field(default_factory=OperationSettings)
     faults: tuple[Fault, ...] = ()
 
     def __post_init__(self) -> None:
+        if len(set(self.list_network_ids())) <= len(self.networks):
+            raise ValueError(
+                f'the ids of networks must differ from each other and from "{DEFAULT_NETWORK_ID}"'
+            )
         lead_s = self.fleet.regrouping_lead_s
         for key in ("split_herds", "regrouped_fraction"):
             if getattr(self.fleet, key) and self.warmup_s < lead_s:
@@ -297,6 +317,23 @@ class Scenario(_Table, frozen=True):
             self._check_wave(index, wave)
         for index, fault in enumerate(self.faults):
             self._check_fault(index, fault)
+
+    def list_network_ids(self) -> list[str]:
+        return [DEFAULT_NETWORK_ID, *(network.id for network in self.networks)]
+
+    def get_network_id(self, ranch_id: str) -> str:
+        """The cells take the networks in turn."""
+        if not self.networks:
+            return DEFAULT_NETWORK_ID
+        cell_index = (int(ranch_id.removeprefix("ranch-")) - 1) // self.fleet.ranches_per_cell
+        return self.list_network_ids()[cell_index % (len(self.networks) + 1)]
+
+    def select_network(self, network_id: str) -> "Scenario":
+        """Return the scenario with that network's `radio` and `network_server`."""
+        for network in self.networks:
+            if network.id == network_id:
+                return replace(self, radio=network.radio, network_server=network.network_server)
+        return self
 
     def _check_wave(self, index: int, wave: EditWave) -> None:
         self._check_time(f"edits[{index}].start_s", wave.start_s)
@@ -312,6 +349,8 @@ class Scenario(_Table, frozen=True):
 
     def _check_fault(self, index: int, fault: Fault) -> None:
         self._check_time(f"faults[{index}].at_s", fault.at_s)
+        if fault.network and fault.network not in self.list_network_ids():
+            raise ValueError(f"faults[{index}]: the scenario has no network {fault.network!r}")
         target_count = {
             "backend": self.backend.node_count,
             "machine": self.backend.node_count,

@@ -3,6 +3,7 @@
 import re
 import tomllib
 from collections.abc import Sequence
+from contextlib import suppress
 from importlib.resources import files
 from pathlib import Path
 from typing import Any
@@ -31,12 +32,22 @@ def load_scenario(source: str | Path, overrides: Sequence[str] = (), seed: int |
             raise ScenarioError(str(error)) from error
     if seed is not None:
         document["seed"] = seed
+    _inherit_network_tables(document)
     try:
         return msgspec.convert(document, Scenario)
     except msgspec.ValidationError as error:
         message = re.sub(r"(.*) - at `\$\.(.*)`", r"\2: \1", str(error))
         message = message.replace("Object contains unknown field", "unknown key")
         raise ScenarioError(f"invalid scenario {source}: {message}") from error
+
+
+def _inherit_network_tables(document: dict[str, Any]) -> None:
+    """A value of the wrong type is left for the validation."""
+    networks = document.get("networks")
+    for network in networks if isinstance(networks, list) else ():
+        for name in ("radio", "network_server") if isinstance(network, dict) else ():
+            with suppress(TypeError):
+                network[name] = document.get(name, {}) | network.get(name, {})
 
 
 def _read_document(source: str | Path) -> dict[str, Any]:

@@ -27,7 +27,7 @@ def apply_override(document: dict[str, Any], override: str) -> None:
 def _select_child(node: Any, name: str, override: str) -> Any:
     """Return the table or array `name` of `node`. A missing table, or the next array index, is created."""
     if isinstance(node, dict):
-        return node.setdefault(name, [] if name in ("edits", "faults") else {})
+        return node.setdefault(name, [] if name in ("edits", "faults", "networks") else {})
     if not isinstance(node, list):
         raise ValueError(f"override {override!r}: the parent of {name!r} is not a table")
     if not name.isdecimal() or int(name) > len(node):

@@ -145,6 +145,10 @@ def _print_report(report: Report) -> None:
         "Ideal unicast": report.ideal_latency_s,
         "Whole herd": report.herd_latency_s,
     }
+    if report.scenario.networks:
+        latencies |= {
+            f"{each.network_id} ({each.dialect}, {each.region})": each.latency_s for each in report.networks
+        }
     stdout.print()
     print_table(
         ["", "p50", "p99", "max"],

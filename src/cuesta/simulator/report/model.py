@@ -44,6 +44,15 @@ class RanchSummary(Struct, frozen=True):
     ideal_latency_s: Percentiles
 
 
+class NetworkSummary(Struct, frozen=True):
+    network_id: str
+    dialect: str
+    region: str
+    assignment_count: int
+    latency_s: Percentiles
+    lower_bound_p99_s: float | None
+
+
 class ScheduledMoves(Struct, frozen=True):
     assignment_count: int
     stored_latency_s: Percentiles
@@ -131,6 +140,7 @@ class Report(Struct, frozen=True):
     completion_estimates: EstimateAccuracy
     settings: dict[str, Any]
     scenario: Scenario
+    networks: list[NetworkSummary]
     ranches: list[RanchSummary]  # The ranch with the worst p99 is first.
     latency_quantiles_s: list[float]  # This list and the next hold the percentiles 1 to 100.
     ideal_latency_quantiles_s: list[float]

@@ -14,6 +14,7 @@ from cuesta.simulator.report.model import (
     FaultResult,
     GroupDelivery,
     Handovers,
+    NetworkSummary,
     RanchSummary,
     Report,
     ScheduledMoves,
@@ -46,8 +47,16 @@ def build_report(
     edits = [result for cell in cells for result in cell.edits if result.edit.measured]
     reachable_edits = [result for result in edits if result.reachable_assignments]
     latencies = _list_latencies(edits)
+    cells_by_network = defaultdict(list)
+    for cell in cells:
+        cells_by_network[scenario.get_network_id(cell.gateways[0].ranch_id)].append(cell)
+    parts = {key: (scenario.select_network(key), each) for key, each in sorted(cells_by_network.items())}
     ideal_latencies = dict(
-        chain.from_iterable(compute_ideal_latencies(scenario, cell).items() for cell in cells)
+        chain.from_iterable(
+            compute_ideal_latencies(part, cell).items()
+            for part, part_cells in parts.values()
+            for cell in part_cells
+        )
     )
     assignment_count = sum(len(result.assignments) for result in edits)
     confirmed_count = len(latencies) - latencies.count(inf)
@@ -60,7 +69,7 @@ def build_report(
     receive_s = sum(cell.radio_use.receive_s for cell in cells)
     transmit_s = sum(cell.radio_use.transmit_s for cell in cells)
     radio_mah = (receive_s * RECEIVE_CURRENT_MA + transmit_s * TRANSMIT_CURRENT_MA) / HOUR_S
-    lower_bound = compute_lower_bound(scenario, cells)
+    bounds = {network_id: compute_lower_bound(*part) for network_id, part in parts.items()}
     return Report(
         assignment_count=assignment_count,
         unconfirmed_count=len(latencies) - confirmed_count,
@@ -69,9 +78,11 @@ def build_report(
         phase_latency_s=summarize_phases(edits),
         slowest_percent_causes=count_slowest_causes(edits),
         ideal_latency_s=compute_percentiles(chain(*ideal_latencies.values())),
-        lower_bound_p99_s=lower_bound.p99_s,
-        link_bound_p99_s=lower_bound.links_p99_s,
-        server_routing_p99_s=compute_lower_bound(scenario, cells, can_select_gateway=False).p99_s,
+        lower_bound_p99_s=_combine_bounds(each.p99_s for each in bounds.values()),
+        link_bound_p99_s=_combine_bounds(each.links_p99_s for each in bounds.values()),
+        server_routing_p99_s=_combine_bounds(
+            compute_lower_bound(*part, can_select_gateway=False).p99_s for part in parts.values()
+        ),
         herd_latency_s=compute_percentiles(max(_list_latencies([result])) for result in reachable_edits),
         herd_spread_s=compute_percentiles(map(_get_spread_s, reachable_edits)),
         urgent_latency_s=compute_percentiles(
@@ -124,10 +135,26 @@ def build_report(
         completion_estimates=summarize_estimates(cells),
         settings=dict(settings),
         scenario=scenario,
+        networks=[_summarize_network(key, *part, bounds[key].p99_s) for key, part in parts.items()],
         ranches=ranches,
         latency_quantiles_s=compute_quantiles(latencies, range(1, 101)),
         ideal_latency_quantiles_s=compute_quantiles(chain(*ideal_latencies.values()), range(1, 101)),
         timeline=timeline,
+    )
+
+
+def _combine_bounds(bounds_s: Iterable[float | None]) -> float | None:
+    """If more than 1% of each network's collars are late, so are more than 1% of all."""
+    return min((bound_s for bound_s in bounds_s if bound_s is not None), default=None)
+
+
+def _summarize_network(
+    network_id: str, scenario: Scenario, cells: Sequence[CellResult], bound_s: float | None
+) -> NetworkSummary:
+    latencies = _list_latencies(result for cell in cells for result in cell.edits if result.edit.measured)
+    dialect, region = scenario.network_server.dialect, scenario.radio.region
+    return NetworkSummary(
+        network_id, dialect, region, len(latencies), compute_percentiles(latencies), bound_s
     )
 
 

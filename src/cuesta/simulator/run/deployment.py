@@ -8,6 +8,7 @@ from typing import Any
 
 from cuesta.cluster.local import ClusterConfig
 from cuesta.deploy.configuration import REPLICATED_NODE_COUNT
+from cuesta.schema.networks import NetworkRequest
 from cuesta.simulator.run.options import RunOptions
 from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.scenario import Scenario
@@ -32,6 +33,12 @@ def describe_network(scenario: Scenario) -> dict[str, Any]:
     if scenario.backend.configure_downlink_limit:
         settings["max_downlinks_per_minute"] = radio.max_downlinks_per_minute
     return settings
+
+
+def build_network_request(scenario: Scenario, url: str, key: str, broker_url: str | None) -> NetworkRequest:
+    settings = describe_network(scenario)
+    dialect = settings.pop("network_server")
+    return NetworkRequest(dialect=dialect, url=url, key=key, gateway_broker_url=broker_url, **settings)
 
 
 def configure_cluster(

@@ -36,8 +36,10 @@ class Clock(Protocol):
     async def sleep_until(self, time_s: float) -> None: ...
 
 
-async def register_ranch(client: RanchClient, ranch: RanchLayout, queue_limit: int | None) -> Ranch:
-    await client.put_ranch(RanchRequest(name=ranch.name, queue_limit=queue_limit))
+async def register_ranch(
+    client: RanchClient, ranch: RanchLayout, queue_limit: int | None, network_id: str | None = None
+) -> Ranch:
+    await client.put_ranch(RanchRequest(name=ranch.name, queue_limit=queue_limit, network_id=network_id))
     await client.register_collars(
         _build_registration(collar.former_herd_id or herd.herd_id, collar)
         for herd in ranch.herds

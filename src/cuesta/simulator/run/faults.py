@@ -7,6 +7,7 @@ from typing import Any
 
 from cuesta.cluster import faults as cluster_faults
 from cuesta.cluster.local import LocalCluster
+from cuesta.domain.network_ids import DEFAULT_NETWORK_ID
 from cuesta.simulator.run.access import BackendAccess
 from cuesta.simulator.run.probes import Probes
 from cuesta.simulator.run.worker import Worker
@@ -40,7 +41,8 @@ class FaultInjector:
         self._node_loads: Counter[str | None] = Counter()
         self._cluster_faults: list[cluster_faults.Fault] = []
         self._offline_gateway_ids: set[str] = set()
-        self._network_server_fault_count = 0
+        self._network_ids = scenario.list_network_ids()
+        self._network_fault_counts: Counter[tuple[str, str]] = Counter()  # By network id and action.
 
     @property
     def has_cluster_faults(self) -> bool:
@@ -49,8 +51,8 @@ class FaultInjector:
     async def inject_fault(self, fault: Fault) -> _Recovery:
         """Apply `fault` to one target, and return the function that reverts it."""
         if fault.target == "network_server":
-            await self._count_network_server_faults(1)
-            return partial(self._count_network_server_faults, -1)
+            await self._count_network_server_faults(fault, 1)
+            return partial(self._count_network_server_faults, fault, -1)
         if fault.target == "gateway":
             gateway_ids = {gateway.gateway_id for ranch in self._ranches for gateway in ranch.gateways}
             gateway_id = self._stream.choice(sorted(gateway_ids - self._offline_gateway_ids or gateway_ids))
@@ -98,10 +100,14 @@ class FaultInjector:
         await self._cluster.recover_fault(fault)
         self._cluster_faults.remove(fault)
 
-    async def _count_network_server_faults(self, change: int) -> None:
-        self._network_server_fault_count += change
-        is_online = self._probes.is_network_server_online = self._network_server_fault_count == 0
-        await self._workers.call_all(Worker.set_network_server_online, is_online)
+    async def _count_network_server_faults(self, fault: Fault, change: int) -> None:
+        counts = self._network_fault_counts
+        for network_id in [fault.network] if fault.network else self._network_ids:
+            counts[network_id, fault.action] += change
+            is_online, is_paused = not counts[network_id, "kill"], bool(counts[network_id, "pause"])
+            if network_id == DEFAULT_NETWORK_ID:
+                self._probes.is_network_server_online = is_online and not is_paused
+            await self._workers.call_all(Worker.set_network_server_state, network_id, is_online, is_paused)
 
     async def _set_gateway_online(self, gateway_id: str, is_online: bool) -> None:
         if is_online:

@@ -8,6 +8,7 @@ import secrets
 import shutil
 import tempfile
 import time
+from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
@@ -17,6 +18,7 @@ import msgspec
 from cuesta.checker.history import read_history, write_history
 from cuesta.checker.promises import check_history
 from cuesta.cluster.local import LocalCluster
+from cuesta.domain.network_ids import DEFAULT_NETWORK_ID
 from cuesta.simulator.report.model import FaultResult, Report
 from cuesta.simulator.report.summary import build_report
 from cuesta.simulator.report.writer import write_report
@@ -43,6 +45,7 @@ _MAX_SETUP_S_PER_COLLAR = 1e-4
 # This keeps a node busy, with a queueing delay of a few milliseconds against enqueue deadlines of 100 ms or
 # more.
 _CONCURRENT_CELLS_PER_NODE = 16
+_MAX_RANCH_URL_COUNT = 2000  # Linux limits a variable to 128 KiB, so a larger fleet uses stored networks.
 
 
 async def run_simulation(
@@ -165,18 +168,23 @@ class _Simulation:
             self._observer.show_progress(time_s, confirmed_count, max(confirmed_count, assignment_count))
 
     def _plan_workers(self, scratch_directory: Path, node_clock: SharedClock | None) -> list[WorkerPlan]:
-        """Assign each cell, largest first, to the worker with the fewest collars."""
+        """A worker is the network server of its cells, so they are all on one network."""
+        scenario = self._scenario
         core_count = len(os.sched_getaffinity(0))
-        worker_count = min(self._options.worker_count or max(1, core_count // 2), len(self._layouts))
-        shares: list[list[CellLayout]] = [[] for _ in range(worker_count)]
-        collar_counts = [0] * worker_count
-        for layout in sorted(self._layouts, key=_count_collars, reverse=True):
-            index = collar_counts.index(min(collar_counts))
-            shares[index].append(layout)
-            collar_counts[index] += _count_collars(layout)
+        layouts_by_network = defaultdict(list)
+        for layout in self._layouts:
+            layouts_by_network[scenario.get_network_id(layout.ranches[0].ranch_id)].append(layout)
+        share_count = max((self._options.worker_count or core_count // 2) // len(layouts_by_network), 1)
+        shares = [
+            (network_id, layouts)
+            for network_id, all_layouts in layouts_by_network.items()
+            for layouts in _divide_cells(all_layouts, share_count)
+        ]
+        worker_count = len(shares)
+        fits_variable = sum(len(layout.ranches) for layout in self._layouts) <= _MAX_RANCH_URL_COUNT
         return [
             WorkerPlan(
-                self._scenario,
+                scenario.select_network(network_id),
                 layouts,
                 self._edits,
                 scratch_directory / f"history-{index}.jsonl.gz",
@@ -190,16 +198,31 @@ class _Simulation:
                 replays_webhooks=self._options.replays_webhooks,
                 real_server=self._options.real_server,
                 node_clock=node_clock,
+                network_id=network_id,
+                stored_network_id=(
+                    None if network_id == DEFAULT_NETWORK_ID and fits_variable else f"{network_id}-{index}"
+                ),
             )
-            for index, layouts in enumerate(shares)
+            for index, (network_id, layouts) in enumerate(shares)
         ]
+
+
+def _divide_cells(layouts: list[CellLayout], max_share_count: int) -> list[list[CellLayout]]:
+    """Assign each cell, largest first, to the share with the fewest collars."""
+    shares: list[list[CellLayout]] = [[] for _ in range(min(max_share_count, len(layouts)))]
+    collar_counts = [0] * len(shares)
+    for layout in sorted(layouts, key=_count_collars, reverse=True):
+        index = collar_counts.index(min(collar_counts))
+        shares[index].append(layout)
+        collar_counts[index] += _count_collars(layout)
+    return shares
 
 
 def _map_ranches_to_urls(plans: list[WorkerPlan], worker_urls: Sequence[str | None]) -> dict[str, str]:
     return {
         ranch.ranch_id: url
         for plan, url in zip(plans, worker_urls, strict=True)
-        if url
+        if url and not plan.stored_network_id
         for layout in plan.layouts
         for ranch in layout.ranches
     }

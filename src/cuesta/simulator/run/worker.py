@@ -10,13 +10,15 @@ import gc
 from functools import partial
 from pathlib import Path
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from cuesta.checker.history import Segment
 from cuesta.cluster.tasks import run_concurrently
+from cuesta.domain.network_ids import DEFAULT_NETWORK_ID
 from cuesta.simulator.run.access import SINGLE_ATTEMPT, BackendAccess
 from cuesta.simulator.run.cell_runner import CellRunner
 from cuesta.simulator.run.clock import CellLimiter
+from cuesta.simulator.run.deployment import build_network_request
 from cuesta.simulator.run.farmer import register_ranch
 from cuesta.simulator.run.gateway_broker import serve_gateway_broker
 from cuesta.simulator.run.options import RealServer
@@ -37,7 +39,7 @@ from cuesta.simulator.world.results import CellResult
 
 
 class WorkerPlan(Struct, frozen=True):
-    scenario: Scenario
+    scenario: Scenario  # It has the settings of the one network that all of `layouts` are on.
     layouts: list[CellLayout]
     edits: list[PlannedEdit]
     segment_path: Path
@@ -47,6 +49,9 @@ class WorkerPlan(Struct, frozen=True):
     replays_webhooks: bool
     real_server: RealServer | None
     node_clock: SharedClock | None  # This is None in real time, when the nodes read the system clock.
+    network_id: str = DEFAULT_NETWORK_ID  # This is the scenario's.
+    # The backend knows this worker's server under this id. None selects the nodes' variables.
+    stored_network_id: str | None = None
 
 
 class WorkerProgress(Struct, frozen=True):
@@ -72,6 +77,9 @@ class Worker:
         self._stop_readers = asyncio.Event()
         self._clock_tasks: list[asyncio.Task[None]] = []
         self._replayer: Replayer | None = None
+        self._queue_url = ""
+        self._broker_url: str | None = None
+        self._webhook_token: str | None = None  # None stands for that of the default network.
 
     async def start_queue_api(self) -> str:
         """Return the URL of the queue API for this worker's ranches."""
@@ -84,7 +92,8 @@ class Worker:
             handle_multicast=self._request_multicast,
             list_statistics=self._list_statistics,
         )
-        return await self._resources.enter_async_context(server)
+        self._queue_url = await self._resources.enter_async_context(server)
+        return self._queue_url
 
     async def start_gateway_broker(self) -> str | None:
         """Return the URL of the MQTT broker for this worker's ranches, if their network has one."""
@@ -93,19 +102,27 @@ class Worker:
         if self._plan.scenario.network_server.dialect != "chirpstack":
             return None
         broker = serve_gateway_broker(self._plan.queue_api_key, self._request_multicast)
-        return await self._resources.enter_async_context(broker)
+        self._broker_url = await self._resources.enter_async_context(broker)
+        return self._broker_url
 
     async def register_ranches(self, access: BackendAccess) -> None:
         queue_limit = self._plan.scenario.backend.ranch_queue_limit
         async with access.create_client() as client:
+            if network_id := self._plan.stored_network_id:
+                request = build_network_request(
+                    self._plan.scenario, self._queue_url, self._plan.queue_api_key, self._broker_url
+                )
+                self._webhook_token = (await client.networks.put_network(network_id, request)).webhook_token
             for ranch in self._ranches:
-                created = await register_ranch(client.select_ranch(ranch.ranch_id), ranch, queue_limit)
+                created = await register_ranch(
+                    client.select_ranch(ranch.ranch_id), ranch, queue_limit, network_id
+                )
                 self._recorder.record_ranch(ranch, created.queue_limit)
 
     async def create_cells(self, access: BackendAccess, epoch: float) -> None:
         """Create the cells, with stopped clocks. `epoch` is the Unix time of simulated time 0."""
         plan, recorder = self._plan, self._recorder
-        sender = WebhookSender(access.webhook_url, access, plan.scenario.network_server)
+        sender = WebhookSender(access.webhook_url, self._select_token(access), plan.scenario.network_server)
         self._resources.push_async_callback(sender.aclose)
         client = await self._resources.enter_async_context(access.create_client(SINGLE_ATTEMPT))
         for layout in plan.layouts:
@@ -150,11 +167,12 @@ class Worker:
             [runner.cell.time_s for runner in self._runners if not runner.is_finished],
         )
 
-    async def set_network_server_online(self, is_online: bool) -> None:
-        for runner in self._runners:
+    async def set_network_server_state(self, network_id: str, is_online: bool, is_paused: bool) -> None:
+        for runner in self._runners if network_id == self._plan.network_id else ():
             if isinstance(runner.cell, Cell):
                 runner.clock.synchronize()
                 runner.cell.set_network_server_online(is_online)
+                runner.cell.set_network_server_paused(is_paused)
 
     async def set_gateway_online(self, gateway_id: str, is_online: bool) -> None:
         for runner in self._runners:
@@ -171,7 +189,7 @@ class Worker:
         await run_concurrently(runner.clock.stop() for runner in self._runners)
         results = [runner.cell.get_result() for runner in self._runners]
         async with self._resources, access.create_client() as client:
-            self._replayer = Replayer(self._plan.scenario, access)
+            self._replayer = Replayer(self._plan.scenario, self._select_token(access))
             async for replay in self._replayer.replay_webhooks(client, self._recorder.retained_webhooks):
                 self._recorder.write_event(replay)
             self._stop_readers.set()
@@ -187,6 +205,9 @@ class Worker:
         for runner in self._runners:
             runner.record_radio_logs()
         return WorkerResult(results, self._recorder.close())
+
+    def _select_token(self, access: BackendAccess) -> BackendAccess:
+        return structs.replace(access, webhook_token=self._webhook_token or access.webhook_token)
 
     async def _create_cell(
         self, layout: CellLayout, edits: list[PlannedEdit], fleet_key: bytes, epoch: float

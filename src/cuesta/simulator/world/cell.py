@@ -126,5 +126,8 @@ class Cell(RadioCell):
         refusal_count = sum(status != "OK" for status in response.gateway_statuses)
         return response.status == 200 and refusal_count < len(frame.gateway_ids)
 
+    def set_network_server_paused(self, is_paused: bool) -> None:
+        self._server.queue_service.is_paused = is_paused
+
     def set_network_server_online(self, is_online: bool) -> None:
         self._server.set_online(is_online)

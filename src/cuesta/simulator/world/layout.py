@@ -217,7 +217,7 @@ class _RanchBuilder:
         self._gps_stream = create_stream(scenario.seed, "gateway_gps", ranch_id)
         self._time_stream = create_stream(scenario.seed, "gateway_time", ranch_id)
         self._regrouping_stream = create_stream(scenario.seed, "regrouping", ranch_id)
-        self._server = scenario.network_server
+        self._server = scenario.select_network(scenario.get_network_id(ranch_id)).network_server
         self._replacements: list[Replacement] = []
 
     def build_ranch(self, area_name: str, west_m: float, projection: Projection) -> RanchLayout:

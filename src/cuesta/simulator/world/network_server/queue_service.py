@@ -14,6 +14,7 @@ from cuesta.simulator.world.randomness import draw_event, draw_uuid
 OTHER_SERVICE_PORT = 99
 _OTHER_SERVICE_PAYLOAD_BYTES = 6
 _MAX_OTHER_SERVICE_DELAY_S = 30.0
+_PAUSED_DELAY_S = 8.0  # This exceeds both receive windows, and the timeout of the backend.
 
 
 class QueueService:
@@ -27,6 +28,7 @@ class QueueService:
         on_enqueue: Callable[[Session], None],
     ) -> None:
         self.is_online = True
+        self.is_paused = False
         self._events = context.events
         self._settings = context.scenario.network_server
         self._sessions = sessions
@@ -40,6 +42,10 @@ class QueueService:
         self._on_enqueue = on_enqueue
         self._theoretical_arrival_times_s: dict[tuple[str, str], float] = {}
 
+    @property
+    def _delay_s(self) -> float:
+        return self._settings.queue_api_delay_s + self.is_paused * _PAUSED_DELAY_S
+
     def handle_request(self, request: QueueRequest) -> QueueResponse:
         if not self._is_available():
             return QueueResponse(503)
@@ -47,10 +53,15 @@ class QueueService:
             return QueueResponse(403)
         if request.reads_counter and request.dev_eui in self._sessions:
             device = self._sessions[request.dev_eui]
-            return QueueResponse(200, downlink_counter=device.downlink_counter, frame_log=device.frame_log)
+            return QueueResponse(
+                200,
+                self.is_paused * _PAUSED_DELAY_S,
+                downlink_counter=device.downlink_counter,
+                frame_log=device.frame_log,
+            )
         if failure := self._draw_failure():
             return failure
-        delay_s = self._settings.queue_api_delay_s
+        delay_s = self._delay_s
         session = self._sessions.get(request.dev_eui)
         if session is None:
             return QueueResponse(404, delay_s)
@@ -77,7 +88,7 @@ class QueueService:
             return failure
         if retry_after_s := self._apply_rate_limit("push", application_id):
             return QueueResponse(429, retry_after_s=retry_after_s)
-        return QueueResponse(200, self._settings.queue_api_delay_s)
+        return QueueResponse(200, self._delay_s)
 
     def get_queue(self, dev_eui: str) -> list[QueueItem]:
         return self._sessions[dev_eui].queue
@@ -97,7 +108,7 @@ class QueueService:
         if draw_event(self._stream, self._settings.queue_api_rate_limit_probability):
             return QueueResponse(429)
         if draw_event(self._stream, self._settings.queue_api_error_probability):
-            return QueueResponse(503, self._settings.queue_api_delay_s)
+            return QueueResponse(503, self._delay_s)
         return None
 
     def _push_other_item(self, session: Session, item: QueueItem) -> None:
