@@ -171,3 +171,12 @@ def test_a_failure_counts_as_an_infinite_latency():
 def test_bad_options_are_refused_with_their_cause(options, cause):
     with pytest.raises(CommandError, match=cause):
         bench(**options)
+
+
+@pytest.mark.parametrize("dialect", ["tts", "chirpstack"])
+async def test_stored_networks_confirm_every_collar(dialect):
+    status, report = await run_bench(
+        "--nodes=1", "--database-nodes=1", "--networks=2", f"--dialect={dialect}"
+    )
+    assert (status, report["violations"]) == (0, []), report
+    assert report["confirmation_count"] > 0

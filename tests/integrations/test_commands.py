@@ -13,6 +13,7 @@ from cuesta.cli.common.errors import CommandError
 from cuesta.cli.operations.network_server import app
 from cuesta.client.api import CuestaClient
 from cuesta.integrations.application import PAGE_SIZE
+from cuesta.integrations.findings import check_region
 from cuesta.schema.collars import CollarUpdate
 from cuesta.schema.ranches import RanchRequest
 from cuesta.simulator.run.gateway_broker import serve_gateway_broker
@@ -124,6 +125,7 @@ async def test_tts_check_fails_if_the_nodes_must_keep_the_duty_cycle(tts):
 async def test_chirpstack_check_needs_records_only_if_the_nodes_keep_the_duty_cycle(chirpstack, options):
     chirpstack.add_device("00C0FFEE00000011", {})
     chirpstack.devices[0].last_seen_at.GetCurrentTime()
+    chirpstack.profile.region = "US915" if "US915" in options else "EU868"
     _, findings = await run_command("chirpstack", chirpstack, *SETUP, *options)
     assert list(get_advice(findings)) == ([] if options else ["Device frame logs"])
 
@@ -197,7 +199,14 @@ async def test_tts_settings_are_unknown_before_the_first_join(tts):
     tts.add_device("00C0FFEE00000011", {})
     tts.mac_parameters = None
     _, findings = await run_command("tts", tts, *SETUP)
-    assert [finding["status"] for finding in findings] == ["ok", "unknown", "unknown", "ok", "unknown"]
+    assert [finding["status"] for finding in findings] == [
+        "ok",
+        "unknown",
+        "unknown",
+        "ok",
+        "unknown",
+        "unknown",
+    ]
 
 
 def get_group_finding(findings):
@@ -334,3 +343,41 @@ async def test_gateways_get_the_names_of_the_server(tts, chirpstack, cluster, ra
         await write_gateway_contacts(database, contacts)
     await run_command(dialect, server, "name-gateways", *options)
     assert [load.name async for load in client.list_gateways()] == [None, "Hill mast"]
+
+
+@pytest.mark.parametrize(
+    ("region", "lines", "expected_settings"),
+    [
+        ("AS923-1", "", []),
+        ("AU915", "", ["Region"]),
+        ("AS923-1", "downlink_dwell_time_400ms = true", ["Dwell time"]),
+        ("AS923-1-DWELL", "downlink_dwell_time_400ms = true", ["Dwell time"]),
+        ("AS923-1-DWELL", "downlink_dwell_time_400ms = true\nrx_window = 2", []),
+    ],
+)
+async def test_chirpstack_check_compares_the_region_and_its_dwell_time(
+    chirpstack, tmp_path, region, lines, expected_settings
+):
+    chirpstack.add_device("00C0FFEE00000011", {})
+    chirpstack.profile.region = "AS923"
+    path = tmp_path / "region.toml"
+    path.write_text(
+        f'[[regions]]\nid = "as923"\ncommon_name = "AS923"\n[regions.network]\nrx2_dr = 3\n{lines}\n'
+    )
+    options = "--region", region, "--region-file", path, "--rx-window", 2 * ("rx_window" in lines)
+    _, findings = await run_command("chirpstack", chirpstack, *SETUP, *options)
+    assert list(get_advice(findings)) == expected_settings
+
+
+@pytest.mark.parametrize(
+    ("plan_id", "region", "is_accepted"),
+    [
+        ("EU_863_870_TTN", "EU868", True),
+        ("AS_920_923", "AS923-1-DWELL", True),
+        ("AS_923_925_TTN_AU", "AS923-1", True),
+        ("AS_923_2", "AS923-1", False),
+        ("US_902_928_FSB_2", "EU868", False),
+    ],
+)
+def test_a_frequency_plan_belongs_to_one_region(plan_id, region, is_accepted):
+    assert (check_region(plan_id, region, "device") == []) == is_accepted

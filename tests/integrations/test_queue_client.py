@@ -8,6 +8,7 @@ import grpc
 import pytest
 from chirpstack_api import api
 
+from cuesta.integrations.chirpstack.api import InternalError, convert_status
 from cuesta.integrations.chirpstack.queue_items import get_item_id
 from cuesta.integrations.dialect import Dialect
 from cuesta.integrations.errors import (
@@ -225,3 +226,12 @@ async def test_failing_server_gets_one_counter_read_of_each_batch(chirpstack):
             with pytest.raises(NetworkServerUnavailableError):
                 await client.fetch_counters("north", [DEV_EUI] * 8)
     assert len(chirpstack.requests) < 100
+
+
+def test_a_failure_of_chirpstacks_database_pool_is_no_occupied_queue():
+    pool_error = "Timeout occurred while waiting for a slot to become available"
+    assert isinstance(
+        convert_status("url", None, grpc.StatusCode.INTERNAL, pool_error), NetworkServerUnavailableError
+    )
+    duplicate_error = 'duplicate key value violates unique constraint "device_queue_item_pkey"'
+    assert isinstance(convert_status("url", None, grpc.StatusCode.INTERNAL, duplicate_error), InternalError)

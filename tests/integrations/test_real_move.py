@@ -139,7 +139,7 @@ async def test_every_collar_confirms_a_fence_that_both_servers_deliver(tmp_path)
                 await asyncio.sleep(0.5)
 
         async def have_all_reported():
-            return all([each.last_seen_at async for each in ranch.list_collars()])
+            return all([each.last_contact_at async for each in ranch.list_collars()])
 
         async def save_edit(offset):
             ring = [[longitude + offset, latitude] for longitude, latitude in (*RING, RING[0])]

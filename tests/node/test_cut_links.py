@@ -8,7 +8,9 @@ import pytest
 import pytest_asyncio
 
 from cuesta.cluster.tasks import wait_until
+from cuesta.integrations.reachability import PROBE_TIMEOUT_S
 from cuesta.node.membership.dependencies import SETTLING_TIME_S
+from cuesta.schema.networks import NetworkRequest
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
 from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.ranches.transactions import write_ranch
@@ -157,3 +159,18 @@ async def test_a_node_takes_no_ranch_back_in_a_database_outage(harness, collar):
             await harness.cluster.context.network.heal_partitions()
             await asyncio.sleep(2 * SETTLING_TIME_S)
             await collar.receive_version(version, harness.cluster.webhook_url)
+
+
+async def test_with_other_networks_a_peer_relays_the_downlinks_and_no_ranch_moves(harness, collar):
+    request = NetworkRequest(dialect="tts", url="http://127.0.0.1:1", key="key", region="EU868")
+    await harness.client.networks.put_network("other", request, verify=False)
+    owner = collar.list_nodes()[0]
+    try:
+        async with cut_links(harness.cluster, owner, "network_server"):
+            await collar.confirm_new_edit()
+            await asyncio.sleep(2 * SETTLING_TIME_S + PROBE_TIMEOUT_S)
+            await collar.confirm_new_edit()
+            assert (await collar.ranch.get_ranch()).owner == owner.endpoint.address
+            assert (await harness.get_metrics(owner))["cuesta_network_failures_total", "default"] > 0
+    finally:
+        await harness.client.networks.delete_network("other")

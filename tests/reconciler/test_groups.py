@@ -115,7 +115,14 @@ def find_idle_burst_s(herd, earliest_s):
 
 
 @pytest.mark.parametrize(
-    "override", ["radio.region=EU868", "radio.region=US915", "network_server.dialect=chirpstack"]
+    "override",
+    [
+        "radio.region=EU868",
+        "radio.region=US915",
+        "radio.region=AS923-1",
+        "radio.region=AS923-1-DWELL",
+        "network_server.dialect=chirpstack",
+    ],
 )
 def test_herd_gets_its_fence_within_one_cycle_from_a_few_frames(override):
     report = Herd(override).deliver_edit()

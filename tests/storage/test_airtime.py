@@ -281,7 +281,7 @@ async def measure_and_send(process, now, hour, large_fragments=False, log=None, 
     )
     settings = DeliverySettings("chirpstack", large_fragments=large_fragments)
     server.networks.get_gateway_network = lambda _: Mock(delivery=settings, has_broker=has_broker)
-    await measure_airtime(process.database, ranches, server, Mock(get_time=lambda _: now))
+    await measure_airtime(process.database, ranches, server, Mock(get_time=lambda _: now), set())
     sent_count = 0
     for _ in range(20):
         await process.renew_lease(now + 1)

@@ -85,3 +85,22 @@ async def test_statistics_free_the_airtime_that_is_assumed_for_the_devices_of_an
         "edits.start_s=3000",
     ]
     assert_success(await run_scenario("shared_duty_cycle", tmp_path, overrides))
+
+
+async def test_one_dawn_has_both_dialects_and_three_regions_while_servers_fail(tmp_path):
+    overrides = [
+        "fleet.ranch_count=4",
+        "fleet.collar_count=160",
+        "fleet.gateway_count=8",
+        "edits.herd_fraction=1",
+    ]
+    overrides += ["edits.spread_s=300", "faults.at_s=200", "faults.duration_s=10", "backend.node_count=2"]
+    report = await run_scenario("networks", tmp_path, overrides, replays_webhooks=True)
+    assert_success(report)
+    assert {(each.dialect, each.region) for each in report.networks if each.assignment_count} == {
+        ("tts", "EU868"),
+        ("tts", "AS923-1-DWELL"),
+        ("chirpstack", "US915"),
+        ("chirpstack", "EU868"),
+    }
+    assert all(fault.delivery_gap_s < 10 for fault in report.faults)  # The probes use the default network.

@@ -17,7 +17,7 @@ _POLL_INTERVAL_S = 0.002
 
 class Backlog:
     def __init__(self, target: Target, fleet_share: float) -> None:
-        self.webhooks: deque[tuple[bytes, bytes]] = deque()  # Each has its path and its body.
+        self.webhooks: deque[tuple[bytes, bytes, bytes | None]] = deque()  # Each is a path, body and token.
         self._concurrency = math.ceil(fleet_share * BACKLOG_CONCURRENCY)
         self.pool = HttpPool(target.webhook_urls, target.webhook_token, self._concurrency)
 
@@ -33,5 +33,6 @@ class Backlog:
         await asyncio.sleep(start_time - time.monotonic())
         while self.webhooks and (now := max(time.monotonic(), start_time)) < end_time:
             for _ in range(min(len(self.webhooks), self._concurrency - self.pool.unanswered_count)):
-                self.pool.post(*self.webhooks.popleft(), now, record_response)
+                path, body, token = self.webhooks.popleft()
+                self.pool.post(path, body, now, record_response, token)
             await asyncio.sleep(_POLL_INTERVAL_S)

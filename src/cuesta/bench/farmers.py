@@ -137,7 +137,11 @@ class Farmers:
 
     async def _register_ranch(self, ranch: SyntheticRanch) -> None:
         await self._call_api(
-            "PUT", ranch, "", Struct, {"name": ranch.ranch_id, "queue_limit": len(ranch.devices)}
+            "PUT",
+            ranch,
+            "",
+            Struct,
+            {"name": ranch.ranch_id, "queue_limit": len(ranch.devices), "network_id": ranch.network_id},
         )
         collars = [
             {"dev_eui": device.collar.dev_eui, "herd_id": device.herd.herd_id, "key": device.key.hex()}

@@ -39,6 +39,8 @@ class SyntheticRanch:
     ranch_id: str
     gateways: list[Gateway]
     devices: list["Device"] = field(default_factory=list)
+    network_id: str | None = None  # None stands for the default network, and its token.
+    webhook_token: bytes | None = None
 
 
 @dataclass(slots=True, eq=False)

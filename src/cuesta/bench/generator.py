@@ -22,6 +22,7 @@ from cuesta.bench.farmers import Farmers
 from cuesta.bench.fleet import Device, Fleet
 from cuesta.bench.http_pool import HttpPool
 from cuesta.bench.network_server import NetworkServer
+from cuesta.bench.networks import create_networks
 from cuesta.bench.plan import LoadPlan, RanchPlan, Target, Traffic
 from cuesta.bench.samples import OPERATIONS, GeneratorResult, Operation, Samples
 from cuesta.client.transport import ClientError, RetryPolicy, Transport
@@ -82,15 +83,18 @@ class Generator:
 
     async def start_queue_api(self, key: str, address: tuple[str, int]) -> str:
         dialect = self._traffic.dialect
-        return await self._start_server(
+        url = await self._start_server(
             serve_queue_api(dialect, key, self._update_queue, address, self._request_multicast), address
         )
+        self._server_access = {"url": url, "key": key}
+        return url
 
     async def start_gateway_broker(self, password: str, address: tuple[str, int]) -> str:
         host, port = address
-        return await self._start_server(
+        url = self._server_access["gateway_broker_url"] = await self._start_server(
             serve_gateway_broker(password, self._request_multicast, port, host), address
         )
+        return url
 
     async def _start_server(
         self, server: contextlib.AbstractAsyncContextManager[str], address: tuple[str, int]
@@ -109,6 +113,9 @@ class Generator:
         self._api_urls = Random(self._ranch_plans[0].ranch_id).sample(target.urls, len(target.urls))
         transport = Transport(self._api_urls, target.admin_token, API_RETRY_POLICY, None)
         self._farmers = Farmers(transport, self._fleet, self._random_generator)
+        if network_count := math.ceil(self._share * self._traffic.network_count):
+            ranches = zip(self._ranch_plans, self._fleet.ranches, strict=True)
+            await create_networks(target, self._traffic, self._server_access, ranches, network_count)
         await self._farmers.register_fleet()
         self._expiry_task = asyncio.create_task(self._expire_requests())
 
@@ -156,7 +163,7 @@ class Generator:
             now = self._publish_time(device)
             payload, _, _ = device.build_report(now, self._random_generator)
             path, bodies = self._server.receive_uplink(device, payload, now)
-            self._backlog.webhooks += [(path, body) for body in bodies]
+            self._backlog.webhooks += [(path, body, device.herd.ranch.webhook_token) for body in bodies]
             device.open_window = None
             fleet.schedule_report(device)
         self._next_api_call_s = fleet.time_s
@@ -251,13 +258,13 @@ class Generator:
         on_end = partial(self._record_copy, uplink)
         target, bodies = self._server.receive_uplink(device, payload, now)
         for body in bodies:
-            self._pool.post(target, body, scheduled_at, on_end)
+            self._pool.post(target, body, scheduled_at, on_end, device.herd.ranch.webhook_token)
         return uplink
 
     def _send_downlink(self, device: Device, scheduled_at: float) -> None:
         if sent_event := self._server.transmit_downlink(device, self._publish_time(device)):
             target, (body,) = sent_event
-            self._pool.post(target, body, scheduled_at, self._record_webhook)
+            self._pool.post(target, body, scheduled_at, self._record_webhook, device.herd.ranch.webhook_token)
             self._fleet.schedule_report(device)
 
     def _update_queue(self, request: QueueRequest) -> QueueResponse:

@@ -78,8 +78,9 @@ class HttpPool:
         self._servers = deque(_Server(urlsplit(url)) for url in urls)
         self._headers = (
             f"Host: {self._servers[0].url.netloc}\r\nUser-Agent: cuesta-bench\r\nAccept-Encoding: gzip\r\n"
-            f"Authorization: Bearer {token}\r\nContent-Type: application/json\r\nX-Tts-Domain: bench"
+            "Content-Type: application/json\r\nX-Tts-Domain: bench"
         ).encode()
+        self._token = token.encode()
         self._connections: set[_Connection] = set()
         self._idle: dict[_Connection, None] = {}
         self._backlog: deque[_Request] = deque()
@@ -94,11 +95,17 @@ class HttpPool:
         return not self.unanswered_count
 
     def post(
-        self, path: bytes, body: bytes, scheduled_at: float, on_end: Callable[[int, float], None]
+        self,
+        path: bytes,
+        body: bytes,
+        scheduled_at: float,
+        on_end: Callable[[int, float], None],
+        token: bytes | None = None,
     ) -> None:
-        data = b"POST %s HTTP/1.1\r\n%s\r\nContent-Length: %d\r\n\r\n%s" % (
+        data = b"POST %s HTTP/1.1\r\n%s\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s" % (
             path,
             self._headers,
+            token or self._token,
             len(body),
             body,
         )

@@ -49,6 +49,7 @@ class Traffic:
     has_ranch_in_url: bool = True
     group_fraction: float = 0.0  # The share of the other collars that has protocol 3, and so groups.
     max_group_warm_up_s: int = MAX_GROUP_WARM_UP_S  # On the fleet's clock.
+    network_count: int = 0  # The cells are spread over this many stored networks. 0 uses the default one.
     public_key: bytes | None = (
         None  # Without it, the backend must first send it to each collar of protocol 3.
     )

@@ -6,6 +6,7 @@ from typing import NamedTuple, Protocol
 
 from cuesta.integrations.dialect import Dialect
 from cuesta.integrations.findings import Finding
+from cuesta.lorawan.regions import RegionName
 
 MANAGEMENT_TIMEOUT_S = 30.0
 PAGE_SIZE = 1000  # This is the largest page size that The Things Stack accepts.
@@ -33,6 +34,9 @@ class Application(Protocol):
 
     async def check_settings(self, rx2_spreading_factor: int, webhook_token: str | None) -> list[Finding]:
         """Both parameters are settings of the backend nodes. `webhook_token` is None if it is unknown."""
+
+    async def check_region(self, region: RegionName) -> list[Finding]:
+        """Return a finding for each other region that the application's devices have."""
 
     async def check_airtime_records(self) -> list[Finding]:
         """Check what the nodes need of the server if they keep the duty cycle themselves."""

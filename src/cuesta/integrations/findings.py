@@ -1,11 +1,13 @@
 """Judges the network server settings that decide rollout speed. The adapters supply values and remedies."""
 
+import re
 from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Literal
 
 from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
 from cuesta.lorawan.data_rate_index import get_downlink_index, get_downlink_spreading_factor
+from cuesta.lorawan.regions import RegionName
 
 RECOMMENDED_RX1_DELAY_S = 5  # This delay leaves the backend about 4 s to enqueue on either server.
 _RECOMMENDED_RX2_SPREADING_FACTOR = 9
@@ -13,6 +15,12 @@ RECOMMENDED_RX2_INDEX = get_downlink_index("EU868", _RECOMMENDED_RX2_SPREADING_F
 SETUP_REMEDY = "Run `cuesta network-server setup`."
 GROUP_FRAMES = "Group frames"
 _FRAGMENT_BYTES = 51
+_REGION_PREFIXES = {
+    "EU868": ("EU868", "EU_863"),
+    "US915": ("US915", "US_902"),
+    "AU915": ("AU915", "AU_915"),
+    "AS923": ("AS923", "AS_92"),
+}
 
 
 @dataclass(frozen=True)
@@ -47,6 +55,16 @@ def check_webhook_token(url: str, headers: Mapping[str, str], expected_token: st
     return Finding("Webhook", "ok", url)
 
 
+def check_region(server_region: str, region: RegionName, scope: str) -> list[Finding]:
+    """`server_region` is a ChirpStack common name, or a frequency plan of The Things Stack."""
+    if server_region.upper().startswith(_REGION_PREFIXES[region.partition("-")[0]]) and not re.match(
+        r"AS_?923_[234](_|$)", server_region
+    ):
+        return []
+    advice = f"The nodes assume {region}, and answer no uplink outside it. Set the network's region."
+    return [Finding("Region", "change", f"{server_region} ({scope})", advice)]
+
+
 def check_rx1_delay(delay_s: int, scope: str, remedy: str) -> Finding:
     """`scope` names the devices that have this value."""
     value = f"{delay_s} s ({scope})"
@@ -57,7 +75,7 @@ def check_rx1_delay(delay_s: int, scope: str, remedy: str) -> Finding:
 
 def check_rx2_data_rate(index: int, configured_spreading_factor: int, scope: str, remedy: str) -> Finding:
     spreading_factor = get_downlink_spreading_factor(index)
-    if index < RECOMMENDED_RX2_INDEX:  # Only EU868 has such downlink indexes, and only it has a duty cycle.
+    if index < RECOMMENDED_RX2_INDEX:  # Only EU868 and AS923 have such downlink indexes.
         slow_s, fast_s = (
             compute_downlink_airtime_s(_FRAGMENT_BYTES, DataRate(factor))
             for factor in (spreading_factor, _RECOMMENDED_RX2_SPREADING_FACTOR)

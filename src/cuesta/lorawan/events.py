@@ -119,3 +119,4 @@ class QueueUpdate(Struct, frozen=True, gc=False):
     payload: bytes | None
     expires_at: float | None = None  # Only ChirpStack discards an item that is unsent by then.
     downlink_id: int = 0
+    is_release: bool = False  # The payload belongs to an emergency release.

@@ -5,6 +5,7 @@ listed. AU915 has its default uplink dwell time limit, which excludes SF11 and S
 AS923-1-DWELL has one of 400 ms in both directions. Neither has a duty cycle, as in Australia and New Zealand.
 """
 
+from math import inf
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -20,6 +21,7 @@ UPLINK_CHANNEL_SPACING_HZ = 200_000
 # This is the lowest limit of any data rate in any region, that of SF10 under the dwell time limit.
 MIN_PAYLOAD_LIMIT_BYTES = 11
 MAX_MAC_COMMAND_BYTES = 15  # MAC commands take up to this much of a frame that also has a payload.
+_US915_MAX_EIRP_DBM = 30.0
 
 
 class SubBand(NamedTuple):
@@ -65,6 +67,12 @@ class Region(Struct, frozen=True):
 
     def get_rx2_channel(self, spreading_factor: int) -> Channel:
         return Channel(self.rx2_frequency_hz, DataRate(spreading_factor, self.downlink_bandwidth_hz))
+
+    def select_gateway_eirp_dbm(self, frequency_hz: int, configured_dbm: float) -> float:
+        """`configured_dbm` is inf for the default. Only in US915 is the default below the legal limit."""
+        default_dbm = self.get_sub_band(frequency_hz).gateway_eirp_dbm
+        limit_dbm = _US915_MAX_EIRP_DBM if self.name == "US915" else default_dbm
+        return default_dbm if configured_dbm == inf else min(configured_dbm, limit_dbm)
 
     def get_sub_band(self, frequency_hz: int) -> SubBand:
         """Return the sub-band that contains `frequency_hz`. Raise ValueError if there is none."""

@@ -8,10 +8,12 @@ import asyncio
 import random
 import zlib
 from contextlib import suppress
+from functools import partial
 
 from cuesta.api.load_balancers import STAMP_PROCEDURE, LoadBalancers, Stamp
 from cuesta.domain.clock import Clock
 from cuesta.integrations.dialect import Dialect
+from cuesta.lorawan.events import QueueUpdate
 from cuesta.node.checks.runner import Checks
 from cuesta.node.commits import contact_writes, track_writes
 from cuesta.node.commits.first_contacts import FirstContacts
@@ -26,6 +28,7 @@ from cuesta.node.membership import coordinator
 from cuesta.node.membership.cold_start import ColdStart
 from cuesta.node.membership.dependencies import DATABASE, PROBE_INTERVAL_S, Dependencies
 from cuesta.node.membership.ownership import Ownership
+from cuesta.node.networks.relay import RELAY_PROCEDURE, Relay
 from cuesta.node.networks.table import NetworkTable
 from cuesta.node.observability.gauges import StateCollector, WebhookCollector
 from cuesta.node.observability.metrics import Metrics
@@ -99,7 +102,7 @@ class Node:
         self.database = database = Database(settings.database_url, DELIVERY_POOL_SIZE)
         self.tasks = tasks = BackgroundTasks(metrics.registry)
         self.networks = networks = NetworkTable(build_default_network(settings), settings.fleet_key)
-        self.network_server = NetworkServer(networks, tasks, metrics)
+        self.network_server = NetworkServer(networks, tasks, metrics, self.clock)
         self.dependencies = Dependencies(tasks)
         self._store_monitor = StoreMonitor(database, settings, metrics)
         self._ownership = ownership = Ownership(settings.node_address)
@@ -122,6 +125,7 @@ class Node:
             PEER_PATH, settings.node_token, tls_context, settings.tls_server_name
         )
         self.peers = peers = Peers(peer_settings, self, outcomes, tasks)
+        self.network_server.relay = Relay(networks, peers, tasks)
         self.load_balancers = LoadBalancers(settings.load_balancer_urls, peers)
         self._directory = Directory(database, ranches, peers, tasks)
         self._admission = Admission(self._handle_batch, outcomes, settings.batch_interval_s)
@@ -210,6 +214,11 @@ class Node:
         )
         add_procedure(_USED_RANCHES_PROCEDURE, float, self.ranches.list_recently_used)
         add_procedure(SOURCES_PROCEDURE, None, lambda _: self.networks.source_list)
+        add_procedure(
+            RELAY_PROCEDURE,
+            tuple[str, QueueUpdate],
+            lambda call: self.network_server.send_request(call[0], call[1], may_relay=False),
+        )
         add_procedure(STAMP_PROCEDURE, Stamp, self.load_balancers.is_stamp_verified)
         add_procedure(LOOKUP_PROCEDURE, list[str], self._directory.find_in_memory)
         add_procedure(RANCH_VIEW_PROCEDURE, RanchQuery, self.live_view.build_ranch_view)
@@ -465,8 +474,8 @@ class Node:
         dependencies = self.dependencies
         dependencies.start_probe(DATABASE, self._probe_database)
         self.network_server.add_probes(self._ownership.take_new_ranch_ids())
-        for name, probe in self.network_server.probes.items():
-            dependencies.start_probe(name, probe.is_reachable)
+        for name in self.network_server.probes:
+            dependencies.start_probe(name, partial(self.network_server.is_reachable, name))
         previous_names = set(dependencies.missing_names)
         dependencies.compare_with_peers()
         if dependencies.missing_names != previous_names:

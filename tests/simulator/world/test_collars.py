@@ -22,7 +22,7 @@ def list_uplink_intervals(driver):
     ]
 
 
-@pytest.mark.parametrize("region", ["EU868", "US915", "AU915"])
+@pytest.mark.parametrize("region", ["EU868", "US915", "AU915", "AS923-1", "AS923-1-DWELL"])
 @pytest.mark.parametrize(
     ("dialect", "webhook_format"), [("tts", "json"), ("chirpstack", "json"), ("chirpstack", "protobuf")]
 )

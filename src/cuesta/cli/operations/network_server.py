@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from pathlib import Path
-from typing import Annotated, NamedTuple
+from typing import Annotated, Any, NamedTuple
 from urllib.parse import quote
 
 import typer
@@ -22,6 +22,7 @@ from cuesta.cli.common.server_options import (
 from cuesta.cli.common.session import Session, api_command
 from cuesta.cli.ranch.review import Review, YesOption
 from cuesta.client.transport import ApiError, wait_for_native_callbacks
+from cuesta.domain.network_ids import DEFAULT_NETWORK_ID, build_prefix, split_qualified_id
 from cuesta.integrations.application import Device, ServerAccess, read_decoder_script
 from cuesta.integrations.chirpstack.region_file import check_region_file
 from cuesta.integrations.dialect import Dialect, validate_base_url
@@ -91,7 +92,7 @@ def set_up_application(
     """Register the webhook, then run `check`. No other setting of the server is changed."""
     webhook = _Webhook(webhook_token, _build_webhook_url(cuesta_url, dialect, ranch))
     access = parse_access(dialect, server_url, server_key, broker_url)
-    settings = DeliverySettings(
+    settings = _build_settings(
         dialect.value,
         region,
         rx2_spreading_factor,
@@ -124,7 +125,7 @@ def check_application(
 ) -> None:
     """Check the key, the webhook and the radio settings. Exit status 1 means that one should be changed."""
     access = parse_access(dialect, server_url, server_key, broker_url)
-    settings = DeliverySettings(
+    settings = _build_settings(
         dialect.value,
         region,
         rx2_spreading_factor,
@@ -191,10 +192,19 @@ async def import_devices(
 @app.command("name-gateways")
 @api_command
 async def name_gateways(
-    session: Session, dialect: DialectOption, server_url: ServerUrlOption, server_key: ServerKeyOption
+    session: Session,
+    dialect: DialectOption,
+    server_url: ServerUrlOption,
+    server_key: ServerKeyOption,
+    network: Annotated[str, typer.Option(help="The id of the server's network.")] = DEFAULT_NETWORK_ID,
 ) -> None:
     """Give each unnamed gateway the name that it has on the server. Requires an operator."""
-    gateway_ids = {load.gateway_id async for load in session.client.list_gateways() if load.name is None}
+    unnamed = [
+        split_qualified_id(load.gateway_id)
+        async for load in session.client.list_gateways()
+        if load.name is None
+    ]
+    gateway_ids = {local_id for network_id, local_id in unnamed if network_id == network}
     with translate_server_errors():
         results = await fetch_gateway_names(
             parse_access(dialect, server_url, server_key), sorted(gateway_ids)
@@ -204,7 +214,10 @@ async def name_gateways(
         if not isinstance(result, str):
             print_warning(f"gateway {gateway_id}: {result}")
         elif name := " ".join(result.split()):
-            names[gateway_id] = (await session.client.put_gateway(gateway_id, GatewayRequest(name=name))).name
+            gateway = await session.client.put_gateway(
+                build_prefix(network) + gateway_id, GatewayRequest(name=name)
+            )
+            names[gateway.gateway_id] = gateway.name
     session.print_result(names, f"Named {len(names)} of {len(gateway_ids)} unnamed gateways.")
 
 
@@ -212,6 +225,13 @@ async def name_gateways(
 def print_decoder() -> None:
     """Print the TS013 JavaScript decoder, which shows collar reports in the server's own console."""
     print(read_decoder_script(), end="")
+
+
+def _build_settings(*arguments: Any, **options: Any) -> DeliverySettings:
+    try:
+        return DeliverySettings(*arguments, **options)
+    except ValueError as error:
+        raise CommandError(str(error)) from None
 
 
 def _build_webhook_url(cuesta_url: str, dialect: Dialect, ranch_id: str | None) -> str:
@@ -246,6 +266,7 @@ async def _check_settings(
             if webhook.url and webhook.token is not None:
                 await application.register_webhook(webhook.url, webhook.token)
             findings = await application.check_settings(settings.rx2_spreading_factor, webhook.token)
+            findings += await application.check_region(settings.region)
             if settings.must_enforce_duty_cycle:
                 findings += await application.check_airtime_records()
             return findings
@@ -258,7 +279,11 @@ def _check_region_file(dialect: Dialect, path: Path | None, settings: DeliverySe
         return []
     try:
         return check_region_file(
-            path, settings.rx2_spreading_factor, settings.rx_window, settings.downlink_tx_power_dbm
+            path,
+            settings.rx2_spreading_factor,
+            settings.rx_window,
+            settings.downlink_tx_power_dbm,
+            settings.region,
         )
     except ValueError as error:
         raise CommandError(f"{path} is not a ChirpStack region configuration: {error}") from None

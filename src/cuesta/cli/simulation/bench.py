@@ -79,6 +79,9 @@ def bench(
     consoles: Annotated[int, typer.Option(min=0, max=100_000, help="Keep this many consoles open.")] = 0,
     mix: Annotated[Mix, typer.Option(help="The proportions of the traffic.")] = Mix.DAWN,
     dialect: Annotated[Dialect, typer.Option(help="The network server to imitate.")] = Dialect.TTS,
+    networks: Annotated[
+        int, typer.Option(min=0, max=1000, help="Spread the cells over this many stored networks.")
+    ] = 0,
     deduplicate: Annotated[bool, typer.Option(help="Otherwise each uplink is three webhooks.")] = True,
     max_downlinks_per_minute: Annotated[
         int | None, typer.Option(min=0, help="Per gateway; 0 for none. Default: 6 in the dawn mix, else 0.")
@@ -170,6 +173,7 @@ def bench(
         ranch_in_url,
         group_fraction,
         group_warm_up,
+        networks,
     )
     rates = _select_rates(rate, collars, traffic)
     edit_rates = _select_edit_rates(edit_rate, len(rates))

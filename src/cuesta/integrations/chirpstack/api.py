@@ -1,6 +1,7 @@
 """Transport for ChirpStack's gRPC API, for management. Queue updates have a cheaper one in `queue_api`."""
 
 import asyncio
+import re
 from collections.abc import AsyncGenerator
 from typing import Any
 from urllib.parse import urlsplit
@@ -33,6 +34,8 @@ _ERROR_TYPES: dict[grpc.StatusCode, type[NetworkServerError]] = {
     grpc.StatusCode.RESOURCE_EXHAUSTED: RateLimitedError,
     grpc.StatusCode.INTERNAL: InternalError,
 }
+# A failure of the server's connection pool has the status of a duplicate id.
+_DATABASE_FAILURE = re.compile("pool|time ?out|timed out|connection|database is locked", re.IGNORECASE)
 _CHANNEL_OPTIONS = [("grpc.use_local_subchannel_pool", 1)]  # By default, channels share a connection.
 
 
@@ -42,6 +45,8 @@ def convert_status(
     if code == grpc.StatusCode.UNAUTHENTICATED:  # ChirpStack then sends no details.
         details = "the API key is invalid or lacks access"
     error_type = _ERROR_TYPES.get(code, NetworkServerError)
+    if error_type is InternalError and _DATABASE_FAILURE.search(details or ""):
+        error_type = NetworkServerUnavailableError
     return error_type(f"{type(request).__name__} to {url} returned {code.name}: {details}")
 
 

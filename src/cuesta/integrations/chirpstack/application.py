@@ -5,7 +5,7 @@ from contextlib import suppress
 from typing import Any
 from uuid import uuid4
 
-from chirpstack_api import api
+from chirpstack_api import api, common
 
 from cuesta.integrations import findings
 from cuesta.integrations.application import PAGE_SIZE, Device
@@ -14,6 +14,7 @@ from cuesta.integrations.chirpstack.broker_check import check_gateway_broker
 from cuesta.integrations.chirpstack.records_check import check_records
 from cuesta.integrations.errors import NetworkServerError, NotFoundError, PermissionDeniedError
 from cuesta.integrations.findings import Finding
+from cuesta.lorawan.regions import RegionName
 
 _VERSION_FINDING = Finding(
     "Version",
@@ -76,6 +77,15 @@ class ChirpStackApplication:
             results.append(Finding("API key, RX1 delay", "unknown", "no devices", "Check again later."))
         return results + [await self._check_profile(profile_id) for profile_id in profile_ids]
 
+    async def check_region(self, region: RegionName) -> list[Finding]:
+        results = []
+        for profile_id in sorted({device.device_profile_id for device in await self._fetch_devices()}):
+            profile = await self._fetch_profile(profile_id)
+            results += findings.check_region(
+                common.Region.Name(profile.region), region, f"profile {profile.name}"
+            )
+        return results
+
     async def check_airtime_records(self) -> list[Finding]:
         response = await self._send_request(self._applications.Get, api.GetApplicationRequest(id=self._id))
         dev_euis = [each.dev_eui for each in await self._fetch_devices() if each.HasField("last_seen_at")]
@@ -123,9 +133,12 @@ class ChirpStackApplication:
             return Finding("API key", "change", str(error), _VERSION_FINDING.advice)
         return Finding("API key", "ok", "can write to queues")
 
-    async def _check_profile(self, profile_id: str) -> Finding:
+    async def _fetch_profile(self, profile_id: str) -> Any:
         response = await self._send_request(self._profiles.Get, api.GetDeviceProfileRequest(id=profile_id))
-        profile = response.device_profile
+        return response.device_profile
+
+    async def _check_profile(self, profile_id: str) -> Finding:
+        profile = await self._fetch_profile(profile_id)
         if profile.rx1_delay > findings.RECOMMENDED_RX1_DELAY_S:
             advice = f"The backend waits only for the windows of a shorter delay. {_RX1_REMEDY}"
             return Finding("RX1 delay", "change", f"{profile.rx1_delay} s (profile {profile.name})", advice)

@@ -8,7 +8,7 @@ from google.protobuf.message import DecodeError
 
 from cuesta.integrations.application import MANAGEMENT_TIMEOUT_S
 from cuesta.integrations.broker_address import BrokerAddress, parse_broker_url
-from cuesta.integrations.chirpstack.broker import open_subscription
+from cuesta.integrations.chirpstack.broker import open_client, subscribe_topic
 from cuesta.integrations.errors import NetworkServerError
 from cuesta.integrations.findings import Finding, describe_group_obstacle, describe_group_support
 
@@ -36,9 +36,8 @@ async def check_gateway_broker(broker_url: str | None) -> Finding:
 async def _read_connection_states(address: BrokerAddress) -> list[int | None]:
     """Return each gateway's retained state; None for one that is not in Protobuf."""
     states: dict[str, int | None] = {}  # The key is the MQTT topic.
-    async with open_subscription(
-        address, address.build_topic("+", "state/conn"), MANAGEMENT_TIMEOUT_S
-    ) as client:
+    async with open_client(address, MANAGEMENT_TIMEOUT_S) as client:
+        await subscribe_topic(client, address, address.build_topic("+", "state/conn"))
         with suppress(TimeoutError):
             async with asyncio.timeout(MANAGEMENT_TIMEOUT_S):
                 while True:

@@ -30,13 +30,10 @@ class ChirpStackMulticastApi:
         self._address = parse_broker_url(broker_url)
         self._region = region
         self._max_eirp_dbm = max_eirp_dbm
-        self._connection = BrokerConnection(
-            self._address,
-            self._address.build_topic("+", "event/ack"),
-            self._handle_acknowledgement,
-            timeout_s,
-        )
-        self._statuses: dict[int, asyncio.Future[str]] = {}  # The key is the downlink id.
+        self._connection = BrokerConnection(self._address, self._handle_acknowledgement, timeout_s)
+        # The key is the gateway's topic and the downlink id. Under load, the Gateway Bridge can give an
+        # acknowledgement the id of another gateway's frame.
+        self._statuses: dict[tuple[str, int], asyncio.Future[str]] = {}
 
     async def ensure_session(self, session: MulticastSession) -> None:
         await self._connection.get_client()
@@ -46,16 +43,21 @@ class ChirpStackMulticastApi:
 
     async def send_frame(self, frame: MulticastFrame) -> None:
         commands = [self._build_command(frame, gateway_id) for gateway_id in frame.gateway_ids]
-        statuses = {command.downlink_id: asyncio.Future[str]() for command in commands}
+        statuses = {
+            (self._address.build_topic(command.gateway_id, "event/ack"), command.downlink_id): asyncio.Future[
+                str
+            ]()
+            for command in commands
+        }
         self._statuses |= statuses
         try:
-            for command in commands:
+            for command, (reply_topic, _) in zip(commands, statuses, strict=True):
                 topic = self._address.build_topic(command.gateway_id, "command/down")
-                await self._connection.publish_message(topic, command.SerializeToString())
+                await self._connection.publish_message(topic, command.SerializeToString(), reply_topic)
             answered, unanswered = await asyncio.wait(statuses.values(), timeout=_ACKNOWLEDGEMENT_TIMEOUT_S)
         finally:
-            for downlink_id in statuses:
-                self._statuses.pop(downlink_id, None)
+            for key in statuses:
+                self._statuses.pop(key, None)
         status_names = sorted({status.result() for status in answered})
         if not unanswered and "OK" not in status_names:
             raise NetworkServerError(
@@ -70,9 +72,7 @@ class ChirpStackMulticastApi:
         command = gw.DownlinkFrame(downlink_id=secrets.randbits(32), gateway_id=gateway_id)
         settings = command.items.add(phy_payload=frame.encode_phy_payload()).tx_info
         settings.frequency = frequency_hz
-        settings.power = round(
-            min(self._region.get_sub_band(frequency_hz).gateway_eirp_dbm, self._max_eirp_dbm)
-        )
+        settings.power = round(self._region.select_gateway_eirp_dbm(frequency_hz, self._max_eirp_dbm))
         lora = settings.modulation.lora
         lora.spreading_factor = data_rate.spreading_factor
         lora.bandwidth = data_rate.bandwidth_hz
@@ -86,10 +86,12 @@ class ChirpStackMulticastApi:
             settings.timing.gps_epoch.time_since_gps_epoch.FromMilliseconds(gps_time_ms)
         return command
 
-    def _handle_acknowledgement(self, payload: bytes) -> None:
+    def _handle_acknowledgement(self, topic: str, payload: bytes) -> None:
         try:
             acknowledgement = gw.DownlinkTxAck.FromString(payload)
         except DecodeError:  # A gateway that is configured for JSON has answered ChirpStack.
             return
-        if acknowledgement.items and (status := self._statuses.pop(acknowledgement.downlink_id, None)):
+        if acknowledgement.items and (
+            status := self._statuses.pop((topic, acknowledgement.downlink_id), None)
+        ):
             status.set_result(_STATUS_NAMES.get(acknowledgement.items[0].status, "UNKNOWN"))

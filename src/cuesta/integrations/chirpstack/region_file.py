@@ -5,8 +5,8 @@ from typing import Annotated
 
 import msgspec
 
-from cuesta.integrations.findings import RECOMMENDED_RX2_INDEX, Finding, check_rx2_data_rate
-from cuesta.lorawan.regions import REGIONS
+from cuesta.integrations.findings import RECOMMENDED_RX2_INDEX, Finding, check_region, check_rx2_data_rate
+from cuesta.lorawan.regions import REGIONS, RegionName
 
 _RX1_ADVICE = "Set rx1_delay = 1. Only a device profile's excess over it gives the backend time to enqueue."
 # The backend predicts each downlink's gateway, window and size from the defaults of these settings.
@@ -29,12 +29,15 @@ class _Network(msgspec.Struct):
     repeater_compatible: bool = False
     rx2_frequency: int = 0
     downlink_tx_power: int = -1
+    uplink_dwell_time_400ms: bool = False
+    downlink_dwell_time_400ms: bool = False
     rx1_delay: int = 1
     rx2_dr: Annotated[int, msgspec.Meta(ge=0, le=13)] = 0
 
 
-class _Region(msgspec.Struct):
+class _Region(msgspec.Struct, kw_only=True):
     id: str
+    common_name: str = ""
     network: _Network
 
 
@@ -42,8 +45,23 @@ class _Configuration(msgspec.Struct):
     regions: list[_Region]
 
 
+def _check_dwell_time(network: _Network, region_name: RegionName, scope: str) -> list[Finding]:
+    has_limit = network.uplink_dwell_time_400ms or network.downlink_dwell_time_400ms
+    value = f"{'400 ms' if has_limit else 'none'} ({scope})"
+    if (expected_name := "AS923-1-DWELL" if has_limit else "AS923-1") != region_name:
+        return [Finding("Dwell time", "change", value, f"Set the network's region to {expected_name}.")]
+    if has_limit and network.rx_window != 2:
+        advice = "At SF10, RX1 carries 11 bytes, and the server discards a longer item. Set rx_window = 2."
+        return [Finding("Dwell time", "change", value, advice)]
+    return []
+
+
 def check_region_file(
-    path: Path | None, rx2_spreading_factor: int, rx_window: int, tx_power_dbm: int
+    path: Path | None,
+    rx2_spreading_factor: int,
+    rx_window: int,
+    tx_power_dbm: int,
+    region_name: RegionName = "EU868",
 ) -> list[Finding]:
     """Raise ValueError if `path` is not a region configuration."""
     if path is None:
@@ -54,6 +72,10 @@ def check_region_file(
         scope = f"region {region.id}"
         remedy = f"Set rx2_dr = {RECOMMENDED_RX2_INDEX}."
         results.append(check_rx2_data_rate(network.rx2_dr, rx2_spreading_factor, scope, remedy))
+        if region.common_name:
+            results += check_region(region.common_name, region_name, scope)
+        if region_name.startswith("AS923"):
+            results += _check_dwell_time(network, region_name, scope)
         if network.rx1_delay > 1:
             results.append(Finding("RX1 delay", "change", f"{network.rx1_delay} s ({scope})", _RX1_ADVICE))
         if network.rx_window != rx_window:

@@ -13,6 +13,7 @@ from cuesta.integrations.findings import Finding
 from cuesta.integrations.tts.api import DOWNLINK_PRIORITY, TtsApi, validate_identifier
 from cuesta.integrations.tts.multicast_api import REQUIRED_RIGHTS
 from cuesta.integrations.tts.webhook import FIELD_MASK_PATHS
+from cuesta.lorawan.regions import RegionName
 
 _WEBHOOK_ID = "cuesta"
 _MESSAGE_TYPES = ("uplink_message", "join_accept", "downlink_sent", "downlink_failed")
@@ -26,6 +27,13 @@ _RX2_REMEDY = (
 _PRIORITY_ADVICE = (
     "Keep ns.downlink-priorities.max-application-downlink at its default, high. "
     "A lower cap withholds up to 40% of each gateway's duty cycle."
+)
+_CAPACITY_FINDING = Finding(
+    "Capacity",
+    "unknown",
+    "hidden from API keys",
+    "Set ns.downlink-task-queue.num-consumers to 16 or more: by default, downlinks wait for each other. "
+    "A rate limit on pushes must admit 6 a minute for each gateway of the application.",
 )
 _DUTY_CYCLE_REMEDY = "Enable enforce_duty_cycle on every gateway. The nodes rely on it."
 _UNHEALTHY_ADVICE = (
@@ -87,8 +95,19 @@ class TtsApplication:
             *await self._check_receive_windows(rx2_spreading_factor),
             Finding("Priority", "unknown", f"{DOWNLINK_PRIORITY} is requested", _PRIORITY_ADVICE),
             _check_multicast_rights(rights),
+            _CAPACITY_FINDING,
             await self._check_duty_cycle(),
         ]
+
+    async def check_region(self, region: RegionName) -> list[Finding]:
+        """An application rarely mixes regions, so this reads only its first device."""
+        with suppress(PermissionDeniedError, NotFoundError):
+            for device in (await self._fetch_devices())[:1]:
+                device_id = validate_identifier(device["ids"]["device_id"])
+                path = f"ns/applications/{self._id}/devices/{device_id}?field_mask=frequency_plan_id"
+                if plan_id := (await self._api.fetch_json(path)).get("frequency_plan_id"):
+                    return findings.check_region(plan_id, region, f"device {device_id}")
+        return []
 
     async def check_airtime_records(self) -> list[Finding]:
         advice = (

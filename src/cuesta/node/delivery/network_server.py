@@ -4,7 +4,8 @@ from collections.abc import AsyncGenerator, Iterable
 from functools import partial
 from urllib.parse import urljoin, urlsplit
 
-from cuesta.domain.network_ids import DEFAULT_NETWORK_ID
+from cuesta.domain.clock import Clock
+from cuesta.domain.network_ids import DEFAULT_NETWORK_ID, split_qualified_id
 from cuesta.integrations.dialect import Dialect
 from cuesta.integrations.errors import (
     NetworkServerError,
@@ -18,10 +19,13 @@ from cuesta.lorawan.events import QueueUpdate
 from cuesta.lorawan.multicast import MulticastFrame
 from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour, GatewayLog
 from cuesta.node.networks.clients import NetworkClients
+from cuesta.node.networks.rate_limits import RateLimits
+from cuesta.node.networks.relay import Relay, RequestResult, ServerKey
 from cuesta.node.networks.table import NetworkTable
 from cuesta.node.observability.metrics import Metrics
 from cuesta.reconciler.downlinks.machine import Signal
 from cuesta.service.logs import ThrottledWarning
+from cuesta.service.runtime.clock import SystemClock
 from cuesta.service.runtime.tasks import BackgroundTasks
 
 
@@ -34,9 +38,14 @@ def _convert_error(error: NetworkServerError) -> Signal:
 
 
 class NetworkServer:
-    def __init__(self, networks: NetworkTable, tasks: BackgroundTasks, metrics: Metrics) -> None:
+    def __init__(
+        self, networks: NetworkTable, tasks: BackgroundTasks, metrics: Metrics, clock: Clock | None = None
+    ) -> None:
         self.networks = networks
+        self.relay: Relay | None = None
         self.multicast = self._clients = NetworkClients(networks, tasks)
+        self._rate_limits = RateLimits(self._clients.update_queue, clock or SystemClock())
+        self._network_failures = metrics.network_failures
         default = networks.by_id[DEFAULT_NETWORK_ID]
         dialect, key = Dialect(default.delivery.network_server), default.key
         url, ranch_urls = default.url, default.ranch_urls
@@ -55,22 +64,49 @@ class NetworkServer:
         self._failure_warning = ThrottledWarning("queue_update_failed")
 
     async def send_request(
-        self, ranch_id: str, request: QueueUpdate | MulticastFrame
-    ) -> tuple[Signal, str | None]:
+        self, ranch_id: str, request: QueueUpdate | MulticastFrame, may_relay: bool = True
+    ) -> RequestResult:
         """Return the result as a signal for the downlink, and any error message."""
+        if (
+            (relay := self.relay)
+            and relay.unreachable_servers
+            and may_relay
+            and isinstance(request, QueueUpdate)
+            and self._identify_server(ranch_id, request) in relay.unreachable_servers
+            and (result := await relay.send_update(ranch_id, request))
+        ):
+            return result
         is_removal = request.payload is None
         try:
             if isinstance(request, QueueUpdate):
-                await self._clients.update_queue(ranch_id, request)
+                await self._rate_limits.update_queue(ranch_id, request)
             else:
                 await self._send_group_frame(ranch_id, request)
         except NetworkServerError as error:
             if not (is_removal and isinstance(error, QueueOccupiedError)):
-                self._failed_counter.inc()
-                self._failure_warning.log(ranch_id=ranch_id, reason=str(error))
+                self._record_failure(ranch_id, request, error)
             return _convert_error(error), str(error)
         (self._removed_counter if is_removal else self._enqueued_counter).inc()
         return Signal.WRITE_ACCEPTED, None
+
+    def _record_failure(
+        self, ranch_id: str, request: QueueUpdate | MulticastFrame, error: NetworkServerError
+    ) -> None:
+        server = network_id, _ = self._identify_server(ranch_id, request)
+        self._failed_counter.inc()
+        self._network_failures.labels(network_id).inc()
+        self._failure_warning.log(network_id=network_id, ranch_id=ranch_id, reason=str(error))
+        if self.relay and isinstance(error, NetworkServerUnavailableError):
+            self.relay.record_failure(server)
+
+    def _identify_server(self, ranch_id: str, request: QueueUpdate | MulticastFrame) -> ServerKey:
+        addressee = request if isinstance(request, QueueUpdate) else request.session
+        network_id, _ = split_qualified_id(addressee.queue_address)
+        return network_id, self.get_url(network_id, ranch_id)
+
+    async def is_reachable(self, probe_name: str) -> bool:
+        """With other networks, `relay` serves the default one, so that their ranches do not move."""
+        return len(self.networks.by_id) > 1 or await self.probes[probe_name].is_reachable()
 
     async def _send_group_frame(self, ranch_id: str, frame: MulticastFrame) -> None:
         with self._refused_frame_counter.count_exceptions(NetworkServerError):

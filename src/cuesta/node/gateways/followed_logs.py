@@ -5,10 +5,12 @@ A read of a whole log takes many seconds, in which every uplink of another tenan
 """
 
 import asyncio
+from collections import Counter
 from contextlib import aclosing
 from math import inf
 
 from cuesta.domain.clock import Clock
+from cuesta.domain.network_ids import split_qualified_id
 from cuesta.lorawan.server_records import GatewayLog
 from cuesta.node.delivery.network_server import NetworkServer
 from cuesta.node.gateways.measurements import convert_log
@@ -48,8 +50,11 @@ class FollowedLogs:
         for gateway_id, stream in list(self._streams.items()):
             if stream.done() or gateway_id not in self._accounts:
                 self._streams.pop(gateway_id).cancel()
+        stream_counts = Counter(split_qualified_id(gateway_id)[0] for gateway_id in self._streams)
         for gateway_id, accounts in self._accounts.items():
-            if gateway_id not in self._streams and len(self._streams) < _MAX_STREAM_COUNT:
+            network_id, _ = split_qualified_id(gateway_id)
+            if gateway_id not in self._streams and stream_counts[network_id] < _MAX_STREAM_COUNT:
+                stream_counts[network_id] += 1
                 ranch_id = next(iter(accounts.values()))
                 self._streams[gateway_id] = self._tasks.start(self._follow_log(ranch_id, gateway_id))
 

@@ -39,6 +39,7 @@ class GatewayMaintenance:
         self._clock = clock
         self._are_measurements_started = False
         self._unleased_report_at = 0.0
+        self._measured_network_ids: set[str] = set()
 
     def start_tasks(self) -> None:
         self._tasks.start_periodic(self._report_airtime, leases.REPORT_INTERVAL_S)
@@ -55,7 +56,7 @@ class GatewayMaintenance:
         """They are needed only once the backend has to keep the duty cycle of some network."""
         if self._ranches.gateway_table.is_leased and not self._are_measurements_started:
             self._are_measurements_started = True
-            self._tasks.start_periodic(self.counter_reads.read_overdue_devices, OVERDUE_READ_INTERVAL_S)
+            self._tasks.start_periodic(self._read_overdue_devices, OVERDUE_READ_INTERVAL_S)
             self._tasks.start_periodic(self._look_up_senders, senders.LOOKUP_INTERVAL_S)
             self._tasks.start_periodic(self._measure_airtime, measurements.MEASUREMENT_INTERVAL_S)
             self._tasks.start_periodic(
@@ -68,8 +69,16 @@ class GatewayMaintenance:
             self._unleased_report_at = time.monotonic() + _UNLEASED_REPORT_INTERVAL_S
             await self.leases.report_airtime()
 
+    # These three do not wait for their reads, so that a slow network server delays no other one's.
+    async def _read_overdue_devices(self) -> None:
+        self._tasks.start(self.counter_reads.read_overdue_devices())
+
     async def _look_up_senders(self) -> None:
-        await senders.look_up_senders(self._ranches, self._server)
+        self._tasks.start(senders.look_up_senders(self._ranches, self._server))
 
     async def _measure_airtime(self) -> None:
-        await measurements.measure_airtime(self._database, self._ranches, self._server, self._clock)
+        self._tasks.start(
+            measurements.measure_airtime(
+                self._database, self._ranches, self._server, self._clock, self._measured_network_ids
+            )
+        )

@@ -1,11 +1,13 @@
 """Reads the network server's records of the gateways whose assumed airtime could delay a downlink."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Callable
 from math import inf
 
 from cuesta.domain.airtime import FRAME_CHARGE_DURATION_S, Charge
 from cuesta.domain.clock import Clock
+from cuesta.domain.network_ids import split_qualified_id
 from cuesta.lorawan.duty_cycle import HOUR_S
 from cuesta.lorawan.regions import MAX_MAC_COMMAND_BYTES, REGIONS, SubBand
 from cuesta.lorawan.server_records import GatewayHour, GatewayLog
@@ -30,18 +32,33 @@ _MAX_LOG_LAG_S = 5.0  # This covers RX2, a frame that is logged at its end, and 
 _MAX_FRAME_AIRTIME_S = 2.8  # This is 51 bytes at SF12.
 
 
-async def measure_airtime(database: Database, ranches: Ranches, server: NetworkServer, clock: Clock) -> None:
-    due: dict[str, tuple[str, set[AirtimeAccount]]] = {}
-    for ranch_id, gateways in ranches.gateways.items():
-        for account in gateways.account_use_times:
-            if account.needs_measurement("statistics", clock.get_time(ranch_id)):
-                due.setdefault(account.gateway_id, (ranch_id, set()))[1].add(account)
-    if not due:
+async def measure_airtime(
+    database: Database, ranches: Ranches, server: NetworkServer, clock: Clock, busy_network_ids: set[str]
+) -> None:
+    """Calls may overlap. Each skips the networks that an earlier one is still reading."""
+    due = _find_due_accounts(ranches, clock)
+    gateway_ids = defaultdict(list)
+    for gateway_id in due:
+        if (network_id := split_qualified_id(gateway_id)[0]) not in busy_network_ids:
+            gateway_ids[network_id].append(gateway_id)
+    if not gateway_ids:
         return
-    max_announced_bytes = await fetch_max_downlink_bytes(database)
-    slots = asyncio.Semaphore(_MAX_CONCURRENT_GATEWAY_COUNT)
+    busy_network_ids.update(gateway_ids)
+    try:
+        max_announced_bytes = await fetch_max_downlink_bytes(database)
+    finally:
+        busy_network_ids.difference_update(gateway_ids)
 
-    async def measure_gateway(gateway_id: str, ranch_id: str, accounts: set[AirtimeAccount]) -> None:
+    async def measure_network(network_id: str) -> None:
+        slots = asyncio.Semaphore(_MAX_CONCURRENT_GATEWAY_COUNT)
+        busy_network_ids.add(network_id)
+        try:
+            await asyncio.gather(*(measure_gateway(each, slots) for each in gateway_ids[network_id]))
+        finally:
+            busy_network_ids.discard(network_id)
+
+    async def measure_gateway(gateway_id: str, slots: asyncio.Semaphore) -> None:
+        ranch_id, accounts = due[gateway_id]
         network = server.networks.get_gateway_network(gateway_id)
         settings = network.delivery
         fragment_bytes = (
@@ -68,7 +85,17 @@ async def measure_airtime(database: Database, ranches: Ranches, server: NetworkS
                 settings, account.sub_band, hours, fragment_bytes, now
             )
 
-    await asyncio.gather(*(measure_gateway(key, *value) for key, value in due.items()))
+    await asyncio.gather(*map(measure_network, gateway_ids))
+
+
+def _find_due_accounts(ranches: Ranches, clock: Clock) -> dict[str, tuple[str, set[AirtimeAccount]]]:
+    """Return, by gateway id, one of its ranches and its accounts."""
+    due: dict[str, tuple[str, set[AirtimeAccount]]] = {}
+    for ranch_id, gateways in ranches.gateways.items():
+        for account in gateways.account_use_times:
+            if account.needs_measurement("statistics", clock.get_time(ranch_id)):
+                due.setdefault(account.gateway_id, (ranch_id, set()))[1].add(account)
+    return due
 
 
 def _awaits_first_uplink(hours: list[GatewayHour], now: float) -> bool:

@@ -15,6 +15,9 @@ class Metrics:
         self.registry = CollectorRegistry()
         ProcessCollector(registry=self.registry)
         self.queue_updates = self._add_counter("queue_updates", "Requests to the downlink queue API.")
+        self.network_failures = Counter(
+            "cuesta_network_failures", "Failed requests to each network.", ["network"], registry=self.registry
+        )
         self.group_frames = self._add_counter("group_frames", "Group frames given to the network.")
         self.receipt_claims = self._add_counter("receipt_claims", "Acknowledgements sent to the database.")
         self.api_responses = Counter(

@@ -175,7 +175,7 @@ def _build_downlink(answer: Answer, payload: bytes, fragment: FragmentKey | None
         decided_at=time,
         timeout_at=time + SENT_EVENT_TIMEOUT_S,
         payload_bytes=len(payload),
-        request=QueueUpdate(answer.uplink.queue_address, PORT, payload),
+        request=QueueUpdate(answer.uplink.queue_address, PORT, payload, is_release=answer.is_release),
         fragment=fragment,
         uplink_timestamp=answer.uplink.get_server_time(answer.arrived_at),
     )

@@ -108,7 +108,9 @@ def _build_window(settings: DeliverySettings, channel: Channel, offset_s: float 
         payload_limit = region.downlink_payload_limits[channel.data_rate]
     except (ValueError, KeyError):
         return None
-    gain_db = min(sub_band.gateway_eirp_dbm, settings.max_eirp_dbm) - region.device_eirp_dbm
+    gain_db = (
+        region.select_gateway_eirp_dbm(channel.frequency_hz, settings.max_eirp_dbm) - region.device_eirp_dbm
+    )
     threshold_dbm = get_device_sensitivity_dbm(channel.data_rate) - gain_db
     off_time_factors = _get_off_time_factors(settings, sub_band)
     compute_airtime_s = cache(partial(compute_downlink_airtime_s, data_rate=channel.data_rate))
