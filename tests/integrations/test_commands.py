@@ -351,7 +351,7 @@ async def test_gateways_get_the_names_of_the_server(tts, chirpstack, cluster, ra
         ("AS923-1", "", []),
         ("AU915", "", ["Region"]),
         ("AS923-1", "downlink_dwell_time_400ms = true", ["Dwell time"]),
-        ("AS923-1-DWELL", "downlink_dwell_time_400ms = true", ["Dwell time"]),
+        ("AS923-1-DWELL", "downlink_dwell_time_400ms = true", ["Dwell time", "Receive window"]),
         ("AS923-1-DWELL", "downlink_dwell_time_400ms = true\nrx_window = 2", []),
     ],
 )
@@ -364,7 +364,7 @@ async def test_chirpstack_check_compares_the_region_and_its_dwell_time(
     path.write_text(
         f'[[regions]]\nid = "as923"\ncommon_name = "AS923"\n[regions.network]\nrx2_dr = 3\n{lines}\n'
     )
-    options = "--region", region, "--region-file", path, "--rx-window", 2 * ("rx_window" in lines)
+    options = "--region", region, "--region-file", path, "--rx-window", 2 * ("DWELL" in region)
     _, findings = await run_command("chirpstack", chirpstack, *SETUP, *options)
     assert list(get_advice(findings)) == expected_settings
 

@@ -1,6 +1,6 @@
 """A ranch moves from the real The Things Stack to the real ChirpStack while a fence is being delivered.
 
-The links are perfect, and one gateway forwards to both servers. This takes about five minutes.
+The links are perfect, and one gateway forwards to both servers. This takes about two minutes.
 """
 
 import asyncio

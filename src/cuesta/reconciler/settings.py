@@ -59,6 +59,12 @@ class DeliverySettings:
                 f"in {self.region}, rx2_spreading_factor {self.rx2_spreading_factor} carries {limit} bytes, "
                 f"but a fragment needs {MIN_DOWNLINK_BYTES}; set RX2 to SF9 (DR3) here and on the server"
             )
+        has_short_rx1 = min(region.downlink_payload_limits.values()) < MIN_DOWNLINK_BYTES
+        if has_short_rx1 and not self.profile.selects_window and self.rx_window != 2:
+            raise ValueError(
+                f"in {self.region}, {self.network_server} discards a fragment that RX1 cannot carry at SF10; "
+                "set rx_window to 2 here and on the server"
+            )
 
     def is_outside_region(self, uplink_frequency_hz: int) -> bool:
         """A frequency of 0 is unknown."""

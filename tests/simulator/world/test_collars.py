@@ -33,6 +33,7 @@ def test_every_collar_enforces_and_confirms_the_planned_fence(region, dialect, w
         "radio.frame_loss_probability=0.15",
         f"network_server.dialect={dialect}",
         f"network_server.webhook_format={webhook_format}",
+        f"network_server.rx_window={2 * (dialect == 'chirpstack' and region == 'AS923-1-DWELL')}",
         "collar.reboots_per_day=50",
     )
     (result,) = driver.run_rollout().edits
@@ -44,7 +45,7 @@ def test_every_collar_enforces_and_confirms_the_planned_fence(region, dialect, w
         assignment.enforced_at_s < assignment.confirmed_at_s < inf for assignment in result.assignments
     )
     assert max(len(uplink.payload) for uplink in driver.select_events(Uplink)) <= (
-        51 if region == "EU868" else 11
+        51 if region in ("EU868", "AS923-1") else 11
     )
 
 

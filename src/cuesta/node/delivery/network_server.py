@@ -100,8 +100,10 @@ class NetworkServer:
             self.relay.record_failure(server)
 
     def _identify_server(self, ranch_id: str, request: QueueUpdate | MulticastFrame) -> ServerKey:
-        addressee = request if isinstance(request, QueueUpdate) else request.session
-        network_id, _ = split_qualified_id(addressee.queue_address)
+        if isinstance(request, QueueUpdate):
+            network_id, _ = split_qualified_id(request.queue_address)
+        else:
+            network_id = self.networks.get_ranch_network(ranch_id).network_id
         return network_id, self.get_url(network_id, ranch_id)
 
     async def is_reachable(self, probe_name: str) -> bool:

@@ -15,7 +15,7 @@ const describeOutage = () => translate("The server is not available at the momen
 const NETWORK_FIELD_PROBLEMS = new Map([
   ["url", translate("No such server answers at this address.")],
   ["key", translate("The key is missing, or the server refuses it.")],
-  ["region", translate("In this radio region, RX2 needs a spreading factor of 9 or less.")],
+  ["region", translate("In this radio region, RX2 needs a spreading factor of 9 or less, and ChirpStack must use only RX2.")],
   ["gateway_broker_url", translate("Only ChirpStack has a broker, and its address starts with mqtt.")],
 ]);
 

@@ -12,7 +12,6 @@ const ID_PATTERN = /^[a-z0-9][a-z0-9-]{0,31}$/;
 // The form keeps these settings of an existing network. The command line changes them.
 const KEPT_SETTINGS = [
   "rx1_delay_s",
-  "rx_window",
   "downlink_tx_power_dbm",
   "max_downlinks_per_minute",
   "duty_cycle_model",
@@ -38,6 +37,7 @@ export function promptForNetwork(api, network, poller) {
       ...Object.fromEntries(["name", "dialect", "url", "key", "region"].map((name) => [name, getText(name)])),
       gateway_broker_url: getText("broker"),
       rx2_spreading_factor: Number(formData.get("rx2")),
+      rx_window: Number(formData.get("window")),
     };
     const request = { method: "PUT", path: ["networks", id], body, query: { create_only: !network } };
     const saved = await saveOnce(api, request, title);
@@ -73,6 +73,10 @@ export function promptForNetwork(api, network, poller) {
       max: 12,
       value: network?.rx2_spreading_factor ?? 9,
     }),
+    createField(
+      translate("Receive window (ChirpStack only)"),
+      createSelect({ name: "window" }, [...["RX1 + RX2", "RX1", "RX2"].entries()], network?.rx_window),
+    ),
     createInputField(translate("Gateway broker (ChirpStack only)"), { ...secret, name: "broker", required: false }),
   );
 }
