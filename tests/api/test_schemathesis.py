@@ -19,6 +19,7 @@ CHECKS = "not_a_server_error,status_code_conformance,content_type_conformance,re
 async def test_generated_requests_cause_no_server_error(server, ranch, tmp_path, monkeypatch):
     # Otherwise each of about 20 generated streams would be read for 30 s.
     monkeypatch.setattr("cuesta.api.event_streams._STREAM_DURATION_S", 2)
+    monkeypatch.setattr("cuesta.api.views.routes._MAX_DURATION_S", 2)
     edit = await ranch.move_herd()
     # With existing ids, requests get past the lookups that would answer 404.
     parameters = {"ranch_id": ranch.id, "dev_eui": ranch.dev_euis[0], "edit_id": edit.id, "feature_id": "f"}

@@ -116,9 +116,12 @@ async def test_a_receipt_counts_once_for_each_console_and_fails_unless_it_is_sho
     monkeypatch, shown_version, expected_counts
 ):
     async def send_request(transport, request):
-        items = [{"dev_eui": "A", "confirmed_version": shown_version}]
-        return json.dumps({"items": items, "has_more": False, "cursor": "next"})
+        return json.dumps({"items": [], "has_more": False, "cursor": "next"})
 
+    async def stream_messages(transport, request):
+        yield json.dumps({"collars": [{"dev_eui": "A", "confirmed_version": shown_version}]})
+
+    monkeypatch.setattr(Transport, "stream_messages", stream_messages)
     monkeypatch.setattr(Transport, "send_request", send_request)
     monkeypatch.setattr(consoles, "MAX_FINAL_WAIT_S", 0)
     watched, samples = Consoles(Random(1)), Samples()

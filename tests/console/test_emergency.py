@@ -9,7 +9,7 @@ from tests.support.browser import check_screen, click_button, follow_link
 @pytest.mark.parametrize("is_hanging", [False, True])
 def test_release_is_saved_although_the_ranch_cannot_be_loaded(ranch, phone, is_hanging):
     ranch.move_herd("cows", "Home")
-    phone.route("**/gateways?*", lambda route: None if is_hanging else route.fulfill(status=503))
+    phone.route("**/view/stream?*", lambda route: None if is_hanging else route.fulfill(status=503))
     phone.goto(f"{ranch.console_url}#token={ranch.create_token()['token']}")
     follow_link(phone, "Emergency")
     expect(phone.get_by_text("No fence will hold any animal of this ranch.")).to_be_visible()

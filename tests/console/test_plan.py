@@ -1,5 +1,7 @@
 """A herd's grazing plan."""
 
+import json
+
 import pytest
 from playwright.sync_api import expect
 
@@ -103,12 +105,13 @@ def test_going_back_discards_a_postponement_and_a_plan_can_be_stopped(ranch, pho
 
 def test_times_follow_the_offsets_of_the_server_and_not_of_the_browser(ranch, phone):
     def add_an_hour(route):
-        detail = route.fetch().json()
-        for period in detail["utc_offsets"]:
+        text = route.fetch(url=f"{route.request.url}&duration_s=0").text()
+        update = json.loads(text.partition("data: ")[2])
+        for period in update["ranch"]["utc_offsets"]:
             period["offset_s"] += 3600
-        route.fulfill(json=detail)
+        route.fulfill(body=f"data: {json.dumps(update)}\n\n", content_type="text/event-stream")
 
-    phone.route(f"**/v1/ranches/{ranch.id}", add_an_hour)
+    phone.route("**/view/stream?*", add_an_hour)
     open_plan(ranch, phone, "Hill")
     expect(phone.get_by_role("listitem").filter(has_text="Hill")).to_contain_text("07:00")
     phone.unroute_all(behavior="ignoreErrors")

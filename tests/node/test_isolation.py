@@ -62,7 +62,7 @@ async def read_response_head(reader):
 async def list_workers(node):
     async def find_all_workers():
         workers = [worker for server in psutil.Process(node.pid).children() for worker in server.children()]
-        return workers if len(workers) == 4 else None
+        return workers if len(workers) in (4, 5) else None  # A fifth runs while the node has streams.
 
     return await wait_until("the node has its workers", find_all_workers)
 

@@ -36,6 +36,8 @@ from cuesta.api.features import create_feature_router
 from cuesta.api.forecasts import routes as forecast_routes
 from cuesta.api.live_view import LiveView
 from cuesta.api.problems import PROBLEM_MEDIA_TYPE, add_problem_handlers
+from cuesta.api.views import routes as view_routes
+from cuesta.api.views.hub import ViewHub
 from cuesta.console.app import create_console_app
 from cuesta.domain.clock import Clock
 from cuesta.schema.base import Problem
@@ -80,6 +82,7 @@ def create_app(database: Database, settings: NodeSettings, live_view: LiveView, 
         generate_unique_id_function=lambda route: route.name,
     )
     app.state.context = ApiContext(database, settings, live_view, clock)
+    app.state.view_hub = ViewHub(app.state.context)
     add_problem_handlers(app)
     modules = (
         ranches,
@@ -90,6 +93,7 @@ def create_app(database: Database, settings: NodeSettings, live_view: LiveView, 
         delivery_traces,
         tracks,
         change_feed,
+        view_routes,
         cooperative,
         dawn,
         registration,

@@ -17,27 +17,33 @@ from cuesta.storage.collars.change_feed import Position, read_changes
 
 router = create_router("collars")
 
+FeedCursor = Annotated[str, Query(max_length=512, description="From the previous response.")]
+
 
 @router.get("/collar-changes")
 async def list_collar_changes(
     context: Context,
     ranch_id: RanchId,
-    cursor: Annotated[str, Query(max_length=512, description="From the previous response.")] = "",
+    cursor: FeedCursor = "",
     limit: Limit = MAX_PAGE_SIZE,
 ) -> CollarChanges:
     """List the collars that have changed since `cursor`, or all of them if it cannot be continued."""
     async with context.read_ranch(ranch_id) as ranch:
-        changes = await read_changes(ranch, _decode_cursor(cursor), limit)
+        changes = await read_changes(ranch, decode_cursor(cursor), limit)
     return CollarChanges(
         is_reset=changes.is_reset,
         items=await asyncio.to_thread(lambda: list(map(convert_collar, changes.collars))),
         removed=changes.removed_dev_euis,
         has_more=changes.position.pass_start is not None,
-        cursor=urlsafe_b64encode(msgspec.msgpack.encode(changes.position)).decode(),
+        cursor=encode_cursor(changes.position),
     )
 
 
-def _decode_cursor(cursor: str) -> Position:
+def encode_cursor(position: Position) -> str:
+    return urlsafe_b64encode(msgspec.msgpack.encode(position)).decode()
+
+
+def decode_cursor(cursor: str) -> Position:
     try:
         return msgspec.msgpack.decode(urlsafe_b64decode(cursor), type=Position)
     except ValueError:

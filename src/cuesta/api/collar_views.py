@@ -1,6 +1,10 @@
 """Converts stored collar states to their public form."""
 
+from collections.abc import Sequence
 from typing import Any
+
+from msgspec import Raw
+from pydantic_core import to_json
 
 from cuesta.domain.status import get_collar_readiness, get_status, list_flags
 from cuesta.protocol.fence import convert_to_degrees
@@ -8,6 +12,7 @@ from cuesta.protocol.report import Containment, HandoverState
 from cuesta.schema.collars import Collar, ProbableCause
 from cuesta.schema.edits import CollarProgress
 from cuesta.storage.collars import collar_states
+from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.progress import edit_progress as progress
 
 # A collar that fell silent at or below this charge has probably run out.
@@ -33,9 +38,10 @@ def convert_collar(collar: collar_states.Collar) -> Collar:
             "herd_id": collar.herd_id,
             "animal_key": collar.animal_key,
             "status": status,
+            "animal_state": collar.animal_state,
             "has_due_fence": collar.has_due_fence,
             "needs_attention": containment == "escaped" or has_fault,
-            "is_unfenced": collar.is_unenforced and collar.plan.is_fence_due,
+            "is_unfenced": collar.animal_facts.is_unenforced and collar.plan.is_fence_due,
             "is_penned": collar.plan.is_penned,
             "desired_version": facts.desired_version,
             "due_version": collar.due_version,
@@ -54,6 +60,10 @@ def convert_collar(collar: collar_states.Collar) -> Collar:
             **_describe_contact(collar, is_waiting=status not in ("unassigned", "synced")),
         }
     )
+
+
+async def encode_collars(collars: Sequence[collar_states.Collar]) -> list[Raw]:
+    return [Raw(to_json(convert_collar(each))) async for batch in iterate_batches(collars) for each in batch]
 
 
 def _get_protocol(collar: collar_states.Collar) -> int | None:

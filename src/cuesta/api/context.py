@@ -8,6 +8,7 @@ from typing import Annotated
 from fastapi import Depends, Request
 from starlette.types import Scope
 
+from cuesta.api.event_counters import EventCounters
 from cuesta.api.event_polls import EventPolls
 from cuesta.api.live_view import LiveView
 from cuesta.api.proof_slots import ProofSlots
@@ -29,6 +30,7 @@ class ApiContext:
     upload_slots: UploadSlots = field(default_factory=UploadSlots)
     proof_slots: ProofSlots = field(default_factory=ProofSlots)
     event_polls: EventPolls = field(default_factory=EventPolls)
+    event_counters: EventCounters = field(default_factory=EventCounters)
     tasks: BackgroundTasks = field(default_factory=BackgroundTasks)
 
     def read_ranch(

@@ -1,5 +1,7 @@
 """Routes with which the staff search all ranches' collars and follow their events."""
 
+import asyncio
+import time
 from dataclasses import dataclass
 from typing import Annotated, Literal
 
@@ -9,6 +11,7 @@ from pydantic import Field
 
 from cuesta.api.access import STAFF_ONLY
 from cuesta.api.context import Context
+from cuesta.api.event_counters import POLL_INTERVAL_S
 from cuesta.api.event_streams import LastEventId, SequenceNumber, open_stream
 from cuesta.api.paging import Limit, build_page
 from cuesta.api.route_class import create_router
@@ -38,6 +41,10 @@ class _PageQuery(_StreamQuery):
 class _SelectedEvents:
     database: Database
     selection: EventFilter
+
+    async def wait_for_events(self, after: int, timeout_s: float) -> bool:
+        await asyncio.sleep(min(timeout_s, POLL_INTERVAL_S - time.monotonic() % POLL_INTERVAL_S))
+        return True
 
     async def read_events(self, after: int, limit: int) -> dict[int, Event]:
         rows = await event_stream.list_events(self.database, self.selection, after, limit)

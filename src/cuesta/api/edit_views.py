@@ -37,12 +37,12 @@ def convert_reversal(outcome: Outcome) -> Reversal:
 
 
 def convert_edit(status: EditStatus, view: RanchView | None, change: ChangeRecord | None = None) -> Edit:
-    return Edit.model_validate(_describe_edit(status.edit, change) | _describe_rollout(status, view))
+    return Edit.model_validate(_describe_edit(status.edit, change) | describe_rollout(status, view))
 
 
 def encode_edit(status: EditStatus, view: RanchView | None) -> Raw:
     """Return the JSON of `convert_edit`. For the later moves of a plan, most of it comes from a cache."""
-    rollout = _describe_rollout(status, view)
+    rollout = describe_rollout(status, view)
     if rollout["estimate"]:
         return Raw(to_json(convert_edit(status, view)))
     return Raw(_encode_saved_edit(status.edit)[:-1] + b"," + to_json(Rollout.model_validate(rollout))[1:])
@@ -61,7 +61,7 @@ def _encode_saved_edit(edit: edit_records.Edit) -> bytes:
     return to_json(convert_saved_edit(edit))
 
 
-def _describe_rollout(status: EditStatus, view: RanchView | None) -> dict[str, Any]:
+def describe_rollout(status: EditStatus, view: RanchView | None) -> dict[str, Any]:
     edit, progress = status
     estimate = completion_time = None
     if view is not None and progress.counts["pending"]:

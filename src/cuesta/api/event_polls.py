@@ -10,6 +10,7 @@ Result = TypeVar("Result")
 class EncodedEvents(NamedTuple):
     data: bytes
     last_sequence: int
+    has_more: bool
 
 
 class EventPolls:

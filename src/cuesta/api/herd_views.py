@@ -159,35 +159,43 @@ async def describe_herds(
         fetch_herd_estimates(context, ranch_id, records),
         asyncio.to_thread(lambda: [_encode_edits(each.edits[_ESTIMATED_COUNT:], None) for each in records]),
     )
-    return await asyncio.to_thread(lambda: list(map(_describe_herd, records, later_moves, repeat(view))))
+    return await asyncio.to_thread(lambda: list(map(describe_herd, records, later_moves, repeat(view))))
 
 
 def _encode_edits(edits: Sequence[EditStatus | None], view: RanchView | None) -> list[Raw]:
     return [encode_edit(edit, view) for edit in edits if edit]
 
 
-def _describe_herd(record: HerdRecord, later_moves: list[Raw], view: RanchView | None) -> dict[str, Any]:
-    status, edits, last_change, risks = record
+def describe_herd_counts(status: HerdStatus) -> dict[str, Any]:
+    """Return the fields of `HerdCounts`."""
     counts = status.readiness_counts
+    return {
+        "id": status.herd.herd_id,
+        "readiness": status.readiness,
+        "collar_count": counts.total(),
+        "ready_count": counts["ready"],
+        "waiting_count": counts["waiting"],
+        "attention_count": counts["needs_attention"],
+        "synced_count": status.synced_count,
+        "penned_count": status.penned_count,
+        "inside_count": status.animal_counts["inside"],
+        "previous_count": status.animal_counts["previous"],
+        "unfenced_count": status.animal_counts["unfenced"],
+        "escaped_count": status.animal_counts["escaped"],
+        "stored_until": status.stored_until,
+    }
+
+
+def describe_herd(record: HerdRecord, later_moves: list[Raw], view: RanchView | None) -> dict[str, Any]:
+    status, edits, last_change, risks = record
     warnings = build_warnings(risks.findings)
     switching = {dev_eui for each in warnings if each.code == "may_still_switch" for dev_eui in each.dev_euis}
     herd = Herd.model_validate(
         {
-            "id": status.herd.herd_id,
-            "readiness": status.readiness,
-            "collar_count": counts.total(),
-            "ready_count": counts["ready"],
-            "waiting_count": counts["waiting"],
-            "attention_count": counts["needs_attention"],
-            "synced_count": status.synced_count,
-            "penned_count": status.penned_count,
+            **describe_herd_counts(status),
             "may_still_switch_count": len(switching),
             "warnings": warnings,
             "suspended_moves": risks.suspended_moves,
-            "inside_count": status.animal_counts["inside"],
-            "previous_count": status.animal_counts["previous"],
-            "unfenced_count": status.animal_counts["unfenced"],
-            "escaped_count": status.animal_counts["escaped"],
             "key": status.herd.key,
             "is_released": status.due_move.release_id is not None,
             "version": status.herd.version,
@@ -195,7 +203,6 @@ def _describe_herd(record: HerdRecord, later_moves: list[Raw], view: RanchView |
             "current_edit": edits[0] and convert_edit(edits[0], view),
             "scheduled_count": len(status.pending_moves),
             "scheduled_edits": [],
-            "stored_until": status.stored_until,
         }
     )
     encoded_edits = _encode_edits(edits[1:_ESTIMATED_COUNT], view) + later_moves

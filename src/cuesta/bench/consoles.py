@@ -11,16 +11,17 @@ from msgspec import Struct
 
 from cuesta.bench.samples import Samples
 from cuesta.client.transport import ClientError, Request, RetryPolicy, Transport
+from cuesta.simulator.run.errors import SimulationError
 
-# The next five constants restate poller.js, ranch-store.js and api.js of the console.
-POLL_INTERVAL_S = 2.0
-MIN_IDLE_S = 0.5
-FEATURE_MAX_AGE_S = 30.0
+# The next four constants restate subscription.js, ranch-store.js and api.js of the console.
+RETRY_DELAY_S = 2.0
+MAX_STREAM_DURATION_S = 1800
 FEATURE_COLLECTIONS = "paddocks", "hazards", "water-points"
 PAGE_SIZE = "10000"
 
 MAX_FINAL_WAIT_S = 10.0  # A receipt fails if a console lacks it this long after the end of the load.
-_FIRST_LOAD_ATTEMPTS = 10
+_FIRST_LOAD_TIMEOUT_S = 120.0
+_FINAL_POLL_INTERVAL_S = 0.1
 
 
 class _Collar(Struct, gc=False):
@@ -34,56 +35,81 @@ class _CollarChanges(Struct):
     cursor: str
 
 
+class _RanchHeader(Struct):
+    map_revision: str
+
+
+class _ViewUpdate(Struct):
+    collars: tuple[_Collar, ...] = ()
+    cursor: str | None = None
+    ranch: _RanchHeader | None = None
+
+
+_decode_update = msgspec.json.Decoder(_ViewUpdate).decode
+
+
 class Console:
     def __init__(self, transport: Transport, ranch_id: str) -> None:
         self.samples = Samples()
+        self.has_loaded = asyncio.Event()
+        self.last_error: ClientError | None = None
         # Each DevEUI has the versions that this console lacks, with the time of their uplinks.
         self.awaited_receipts: dict[str, dict[int, float]] = {}
         self._transport = transport
         self._path = f"/v1/ranches/{ranch_id}"
         self._feed_query: dict[str, str] = {}
+        self._unshown_collars: list[_Collar] = []
+        self._map_revision: str | None = None
         self._confirmed_versions: dict[str, int] = {}
 
     def expect_receipt(self, dev_eui: str, version: int, scheduled_at: float) -> None:
         self.awaited_receipts.setdefault(dev_eui, {})[version] = scheduled_at
-        self._record_shown_receipts(dev_eui)  # A poll can overtake the response to the webhook.
+        self._record_shown_receipts(dev_eui)  # A message can overtake the response to the webhook.
 
-    async def load_state(self, has_features: bool) -> None:
-        """Raise the first ClientError, once all requests have ended."""
-        requests = [
-            self._fetch(""),
-            self._fetch("/herds", move_limit="1", limit=PAGE_SIZE),
-            self._load_collars(),
-            *(
-                self._fetch(f"/{name}", limit=PAGE_SIZE)
-                for name in ("gateways", *FEATURE_COLLECTIONS * has_features)
-            ),
-        ]
-        for result in await asyncio.gather(*requests, return_exceptions=True):
-            if isinstance(result, BaseException):
-                raise result
-
-    async def poll_state(self, first_poll_at: float, features_expire_at: float) -> None:
-        await asyncio.sleep(first_poll_at - time.monotonic())
+    async def follow_ranch(self, random_generator: Random) -> None:
         while True:
             started_at = time.monotonic()
-            if has_features := started_at >= features_expire_at:
-                features_expire_at = started_at + FEATURE_MAX_AGE_S
-            with contextlib.suppress(ClientError):
-                await self.load_state(has_features)
-            await asyncio.sleep(max(MIN_IDLE_S, started_at + POLL_INTERVAL_S - time.monotonic()))
+            try:
+                await self._follow_stream(round(MAX_STREAM_DURATION_S * random_generator.uniform(0.5, 1)))
+            except ClientError as error:
+                self.last_error = error
+            delay_s = RETRY_DELAY_S * random_generator.uniform(0.5, 1.5)
+            await asyncio.sleep(started_at + delay_s - time.monotonic())
 
-    async def _load_collars(self) -> None:
+    async def _follow_stream(self, duration_s: int) -> None:
+        await self._fetch_missed_collars()
+        request = Request(
+            "GET", f"{self._path}/view/stream", self._feed_query | {"duration_s": str(duration_s)}
+        )
+        async with contextlib.aclosing(self._transport.stream_messages(request)) as messages:
+            async for message in messages:
+                update = _decode_update(message)
+                if update.ranch and update.ranch.map_revision != self._map_revision:
+                    for name in FEATURE_COLLECTIONS:
+                        await self._fetch(f"/{name}", limit=PAGE_SIZE)
+                    self._map_revision = update.ranch.map_revision
+                if update.cursor:
+                    self._feed_query = {"cursor": update.cursor}
+                self._unshown_collars += update.collars
+                self._show_collars()
+                self.has_loaded.set()
+
+    async def _fetch_missed_collars(self) -> None:
+        """The console shows them with the stream's first message."""
         has_more = True
         while has_more:
             page = msgspec.json.decode(
                 await self._fetch("/collar-changes", **self._feed_query), type=_CollarChanges
             )
             has_more, self._feed_query = page.has_more, {"cursor": page.cursor}
-            for collar in page.items:
-                if collar.confirmed_version:
-                    self._confirmed_versions[collar.dev_eui] = collar.confirmed_version
-                    self._record_shown_receipts(collar.dev_eui)
+            self._unshown_collars += page.items
+
+    def _show_collars(self) -> None:
+        for collar in self._unshown_collars:
+            if collar.confirmed_version:
+                self._confirmed_versions[collar.dev_eui] = collar.confirmed_version
+                self._record_shown_receipts(collar.dev_eui)
+        self._unshown_collars.clear()
 
     def _record_shown_receipts(self, dev_eui: str) -> None:
         for version, scheduled_at in self.awaited_receipts.pop(dev_eui, {}).items():
@@ -103,22 +129,22 @@ class Consoles:
         self._random_generator = random_generator
         self._by_ranch: dict[str, list[Console]] = {}
         self._consoles: list[Console] = []
+        self._tasks: list[asyncio.Task[None]] = []
 
     async def open_consoles(self, urls: list[str], token: str, ranch_id: str, count: int) -> None:
-        """Make the first load of `count` consoles, which use a farmer's `token`."""
+        """Return once `count` consoles, which use a farmer's `token`, show the ranch."""
         shuffled_urls = self._random_generator.sample(urls, len(urls))
         transport = Transport(shuffled_urls, token, RetryPolicy(timeout_s=0), None)
         consoles = self._by_ranch[ranch_id] = [Console(transport, ranch_id) for _ in range(count)]
         self._consoles += consoles
         for console in consoles:
-            for remaining_count in reversed(range(_FIRST_LOAD_ATTEMPTS)):
-                try:
-                    await console.load_state(has_features=True)
-                    break
-                except ClientError:
-                    if not remaining_count:
-                        raise
-                    await asyncio.sleep(POLL_INTERVAL_S)
+            self._tasks.append(asyncio.create_task(console.follow_ranch(self._random_generator)))
+            try:
+                await asyncio.wait_for(console.has_loaded.wait(), _FIRST_LOAD_TIMEOUT_S)
+            except TimeoutError:
+                raise SimulationError(
+                    f"a console cannot load ranch {ranch_id}: {console.last_error}"
+                ) from None
 
     def expect_receipt(self, ranch_id: str, dev_eui: str, version: int, scheduled_at: float) -> None:
         for console in self._by_ranch.get(ranch_id, ()):
@@ -126,22 +152,18 @@ class Consoles:
 
     @contextlib.asynccontextmanager
     async def measure_consoles(self, samples: Samples) -> AsyncIterator[None]:
-        """Poll from the start of `samples` on, and after the context until every receipt is shown."""
-        draw = self._random_generator.uniform
-        async with asyncio.TaskGroup() as tasks:
-            polls = []
-            for console in self._consoles:
-                console.samples = samples
-                times = (
-                    samples.started_at + draw(0, span_s) for span_s in (POLL_INTERVAL_S, FEATURE_MAX_AGE_S)
-                )
-                polls.append(tasks.create_task(console.poll_state(*times)))
+        """Record in `samples`, and wait after the context until every receipt is shown. Then close all."""
+        for console in self._consoles:
+            console.samples = samples
+        try:
             yield
             deadline = time.monotonic() + MAX_FINAL_WAIT_S
-            while time.monotonic() < deadline and any(console.awaited_receipts for console in self._consoles):  # noqa: ASYNC110
-                await asyncio.sleep(MIN_IDLE_S)
-            for poll in polls:
-                poll.cancel()
+            while time.monotonic() < deadline and any(each.awaited_receipts for each in self._consoles):  # noqa: ASYNC110
+                await asyncio.sleep(_FINAL_POLL_INTERVAL_S)
+        finally:
+            for task in self._tasks:
+                task.cancel()
+            await asyncio.gather(*self._tasks, return_exceptions=True)
         for console in self._consoles:
             for receipts in console.awaited_receipts.values():
                 for scheduled_at in receipts.values():

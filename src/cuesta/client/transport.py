@@ -14,12 +14,13 @@ import time
 import traceback
 import uuid
 from collections import Counter
-from collections.abc import Awaitable, Callable, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping, Sequence
+from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
 from http import HTTPStatus
 from math import inf
+from typing import TypeVar
 
 import msgspec
 from pydantic import ValidationError
@@ -57,6 +58,9 @@ _UNRESPONSIVE_URL_BACKOFF_S = 30.0
 _SILENCE_TIMEOUT_S = 2.0
 # This rate extends the attempt timeout for the transfer and the parsing of a large file.
 _MIN_UPLOAD_BYTES_PER_S = 30_000
+_STREAM_TIMEOUT_S = 8.0  # The API sends a message or a comment at least every 5 s.
+
+_Result = TypeVar("_Result")
 
 
 @dataclass(frozen=True, slots=True)
@@ -215,6 +219,34 @@ class Transport:
             self.has_cancelled_write |= request.is_saving
             raise
 
+    async def stream_messages(self, request: Request) -> AsyncGenerator[bytes, None]:
+        """Yield the data of each server-sent event. After an UnavailableError, another URL is used."""
+        url_index, started_at = self._url_index, time.monotonic()
+        base_url = self._base_urls[url_index]
+        builder = self._client.get(base_url + request.path).bearer_auth(self._token).query(request.query)
+        status, body, cause = None, b"", None
+        try:
+            async with AsyncExitStack() as stack:
+                stream = builder.streamed_read_buffer_limit(0).build_streamed()
+                response = await _wait_for_stream(stack.enter_async_context(stream))
+                if response.status == HTTPStatus.OK:
+                    while (chunk := await _wait_for_stream(response.body_reader.read_chunk())) is not None:
+                        *lines, body = (body + bytes(chunk)).split(b"\n")
+                        for line in lines:
+                            if line.startswith(b"data: "):
+                                yield line.removeprefix(b"data: ")
+                    return
+                status, body = response.status, bytes(await response.bytes())
+        except RequestError as error:
+            cause = _describe_error(error)
+        except TimeoutError:
+            cause = f"the stream was silent for {_STREAM_TIMEOUT_S:g} s"
+        attempt = Attempt(request, base_url, started_at, time.monotonic(), status, body, error=cause)
+        if not attempt.is_indefinite:
+            raise ApiError(attempt)
+        self._url_index = self._select_next_url_index(url_index, has_response=status is not None)
+        raise UnavailableError(attempt)
+
     async def _send_with_retries(self, request: Request) -> bytes:
         if request.method != "GET" and request.idempotency_key is None:
             request = replace(request, idempotency_key=str(uuid.uuid4()))
@@ -328,6 +360,16 @@ class Transport:
         ):
             return replace(attempt, error=cause)
         return attempt
+
+
+async def _wait_for_stream(operation: Awaitable[_Result]) -> _Result:
+    """Without the shield, pyreqwest loses a cancellation that races with the result."""
+    task = asyncio.ensure_future(operation)
+    try:
+        async with asyncio.timeout(_STREAM_TIMEOUT_S):
+            return await asyncio.shield(task)
+    finally:
+        task.cancel()
 
 
 def _find_body_error(attempt: Attempt, content_type: str | None, file_size: str | None) -> str | None:

@@ -38,8 +38,9 @@ from cuesta.node.ranches.registry import POLL_INTERVAL_S, STANDBY_LOAD_TIME_S, L
 from cuesta.node.runtime.store_monitor import STORE_CHECK_INTERVAL_S, StoreMonitor
 from cuesta.node.webhooks.admission import Admission
 from cuesta.node.webhooks.directory import LOOKUP_PROCEDURE, Directory
-from cuesta.node.webhooks.forwarding import WebhookRouter
+from cuesta.node.webhooks.forwarding import WebhookRouter, build_clock_error
 from cuesta.node.webhooks.ingestion import Ingestion
+from cuesta.node.webhooks.pending import build_store_error
 from cuesta.node.workers.admission import ApiAdmission
 from cuesta.service.connections.messages import PLACEMENT_PROCEDURE, Hints, NodeAddress, NodeStatus, Request
 from cuesta.service.connections.outbound import (
@@ -47,6 +48,7 @@ from cuesta.service.connections.outbound import (
     OutboundConnection,
     build_unavailable_error,
 )
+from cuesta.service.http.asgi import HttpError
 from cuesta.service.logs import ThrottledWarning, logger
 from cuesta.service.membership.peers import Peers
 from cuesta.service.networks import build_default_network
@@ -227,6 +229,14 @@ class Node:
     @property
     def _is_unhealthy(self) -> bool:
         return self._has_clock_fault or bool(self.dependencies.missing_names)
+
+    def find_api_refusal(self) -> HttpError | None:
+        """Return why another node must serve the API."""
+        if fault := self.clock.find_fault():
+            return build_clock_error(fault)
+        if DATABASE in self.dependencies.missing_names:
+            return build_store_error("use another node, which reaches it")
+        return None
 
     def get_status(self) -> NodeStatus:
         ranch_count, collar_count = self.ranches.owned_counts

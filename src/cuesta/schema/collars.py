@@ -134,6 +134,9 @@ class Collar(CollarContact):
     herd_id: str
     animal_key: str = Field(description="Identifies the animal in its ranch, and never changes.")
     status: CollarStatus
+    animal_state: Literal["inside", "previous", "unfenced", "escaped"] | None = Field(
+        default=None, description="The count of its herd that includes the animal; null if there is none."
+    )
     has_due_fence: bool = Field(description="Whether it has confirmed the fence that is due.")
     needs_attention: bool = Field(description="Whether the animal has escaped or the collar has a fault.")
     is_unfenced: bool = Field(description="Whether a fence is due, and no fence holds the animal.")

@@ -17,9 +17,10 @@ _SUSPENDED_MOVES = "The moves and pens that the undo of the emergency release wo
 _STORED_UNTIL = "The time of the last move up to which all collars have stored the plan."
 
 
-class Herd(ResponseModel):
+class HerdCounts(ResponseModel):
+    """The fields of a herd that follow from the statuses of its collars."""
+
     id: str
-    key: str = Field(description="Identifies the herd, and never changes.")
     readiness: Literal["ready", "waiting", "needs_attention", "no_fence"]
     collar_count: int
     ready_count: int = Field(description="Collars that have confirmed the fence that is due.")
@@ -31,6 +32,11 @@ class Herd(ResponseModel):
     previous_count: int = Field(description="Animals that an earlier fence still holds.")
     unfenced_count: int = Field(description="Animals that have a due fence, and that no fence holds.")
     escaped_count: int
+    stored_until: datetime | None = Field(description=_STORED_UNTIL)
+
+
+class Herd(HerdCounts):
+    key: str = Field(description="Identifies the herd, and never changes.")
     may_still_switch_count: int = Field(description="Collars that may store a move that was dropped.")
     warnings: list[RiskWarning] = Field(default=[], description=_STANDING_WARNINGS)
     is_released: bool
@@ -40,7 +46,6 @@ class Herd(ResponseModel):
     current_edit: Edit | None = Field(description="The edit whose fence the herd should enforce now.")
     scheduled_count: int
     scheduled_edits: list[Edit] = Field(description="Pending scheduled moves, in order of activation.")
-    stored_until: datetime | None = Field(description=_STORED_UNTIL)
 
 
 class HerdCreation(HerdChoice):

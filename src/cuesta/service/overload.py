@@ -90,7 +90,7 @@ SOLE_WORKER_POOL_SIZE = 2  # On a node without API workers, the bulk worker most
 MAX_URGENT_EDITS = WORKER_POOL_SIZE - 1
 MAX_URGENT_EDITS_PER_RANCH = 1
 MAX_RELEASES_PER_RANCH = 4
-MAX_REQUESTS_PER_WORKER = 6144  # This includes event streams.
+MAX_REQUESTS_PER_WORKER = 6144  # This also limits the streams of a node.
 MAX_REQUESTS_PER_RANCH = 4096
 # These bound the time that the node's event loop spends on a worker in one iteration to about 1 ms.
 MAX_WORKER_MESSAGES_PER_ITERATION = 16
@@ -107,8 +107,9 @@ MAX_CONCURRENT_PROOFS = 2
 PROOF_QUEUE_TIMEOUT_S = 5.0
 
 _BULK_PATH = re.compile(
-    r"/v1(/ranches/[^/]+)?/(imports|exports|proofs?|forecasts?|collar-keys|events/stream|edits/[^/]+/proof)\b"
+    r"/v1(/ranches/[^/]+)?/(imports|exports|proofs?|forecasts?|collar-keys|edits/[^/]+/proof)\b"
 )
+_STREAM_PATH = re.compile(r"/v1(/ranches/[^/]+)?/(events|view)/stream$")
 
 
 def build_overload_error(detail: str) -> HttpError:
@@ -137,9 +138,14 @@ def get_body_size(scope: Scope) -> int:
     return MAX_UPLOAD_BYTES if b"transfer-encoding" in headers else int(headers.get(b"content-length", 0))
 
 
+def is_stream_request(scope: Scope) -> bool:
+    return bool(_STREAM_PATH.match(scope["path"]))
+
+
 def is_bulk_request(scope: Scope) -> bool:
     """Return whether the request may take seconds of CPU time, or stay open."""
-    return bool(_BULK_PATH.match(scope["path"])) or get_body_size(scope) > MAX_INTERACTIVE_BODY_BYTES
+    has_bulk_path = bool(_BULK_PATH.match(scope["path"])) or is_stream_request(scope)
+    return has_bulk_path or get_body_size(scope) > MAX_INTERACTIVE_BODY_BYTES
 
 
 class ApiRefusals:

@@ -1,6 +1,7 @@
 """An nginx load balancer as a supervised service. templates/nginx.conf.j2 states the routing rules."""
 
 import contextlib
+import resource
 import signal
 from dataclasses import dataclass, field
 
@@ -72,6 +73,7 @@ class LoadBalancer(Service):
             drained_addresses=self._upstreams.drained_addresses,
             ingress_address=self._upstreams.ingress_address,
             tls_directory=None,
+            file_limit=resource.getrlimit(resource.RLIMIT_NOFILE)[1],
             node_authority_path=AUTHORITY_FILE if self._tls_files else None,
         )
         write_service_files(self.directory, {"nginx.conf": config, **self._tls_files})

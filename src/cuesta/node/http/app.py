@@ -7,10 +7,8 @@ from prometheus_client import CONTENT_TYPE_LATEST
 from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Receive, Scope, Send
 
-from cuesta.node.membership.dependencies import DATABASE
 from cuesta.node.node import PEER_PATH, Node
 from cuesta.node.observability.exposition import encode_metrics
-from cuesta.node.webhooks.forwarding import build_clock_error
 from cuesta.node.webhooks.pending import build_store_error
 from cuesta.service.connections.messages import INGRESS_PATH
 from cuesta.service.http.asgi import HttpError, send_problem
@@ -47,20 +45,12 @@ class NodeApp:
                 await send_problem(send, error)
             else:
                 await response(scope, receive, send)
-        elif path.startswith("/v1/") and (refusal := self._find_refusal()):
+        elif path.startswith("/v1/") and (refusal := self._node.find_api_refusal()):
             if dict(scope["headers"]).get(b"x-earlier-statuses", b"").count(b"503") < MAX_REROUTE_COUNT:
                 refusal.headers = [*refusal.headers, (b"x-accel-redirect", b"@reroute")]
             await send_problem(send, refusal)
         else:
             await self._api(scope, receive, send)
-
-    def _find_refusal(self) -> HttpError | None:
-        """Return why another node must serve the API."""
-        if fault := self._node.clock.find_fault():
-            return build_clock_error(fault)
-        if DATABASE in self._node.dependencies.missing_names:
-            return build_store_error("use another node, which reaches it")
-        return None
 
     async def _get_health(self, scope: Scope, receive: Receive) -> Response:
         return JSONResponse({"status": "alive"})
@@ -69,7 +59,7 @@ class NodeApp:
         """A node stays ready in a database outage, because it still delivers the fences that it knows."""
         if not self._node.is_serving:
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "draining", "the node is shutting down")
-        if refusal := self._find_refusal():
+        if refusal := self._node.find_api_refusal():
             raise refusal
         if not self._node.ranches.is_store_available and self._node.peers.are_all_silent():
             raise build_store_error("no peer answers either, so this host is probably partitioned")

@@ -80,4 +80,5 @@ class NodeServer(uvicorn.Server):
 
     async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
         await self._node.leave_cluster()
+        self._workers.end_streams()
         await super().shutdown(sockets)

@@ -1,8 +1,8 @@
 """The node's end of the channels: selects a worker for each API request, and relays its ASGI messages.
 
-Urgent requests have their own worker, and so do bulk requests. For the others, a ranch keeps one worker while
-it has a request in progress, so no ranch can occupy both. A worker asks for a large body, so it can refuse
-one unread. On a node without API workers, the bulk worker runs every request.
+Urgent requests, bulk requests and streams each have their own worker. For the others, a ranch keeps one
+worker while it has a request in progress, so no ranch can occupy both. A worker asks for a large body, so it
+can refuse one unread. On a node without API workers, the bulk worker runs every request but streams.
 """
 
 import asyncio
@@ -26,9 +26,11 @@ from cuesta.node.workers.urgency import UrgentSlots, detect_urgency
 from cuesta.service import overload
 from cuesta.service.http.asgi import HttpError, send_problem
 from cuesta.service.logs import logger
+from cuesta.storage.collars import status_log
 
 HEALTH_CHECK_INTERVAL_S = 1.0
 HEALTH_CHECK_TIMEOUT_S = 60.0  # A worker whose event loop is blocked for this long is killed.
+STREAM_WORKER_IDLE_TIMEOUT_S = 60.0
 
 _RANCH_PATH = re.compile(r"/v1/ranches/([^/]+)")
 
@@ -78,12 +80,24 @@ class _Worker:
                     "the API worker failed: a change may be saved; repeat it with the same Idempotency-Key"
                 )
                 raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "outcome_unknown", detail) from error
+            if overload.is_stream_request(scope):  # Its client resumes it, wherever it ends.
+                await request.send({"type": "http.response.body"})
         finally:
             del self._requests[request_id]
             self._started_responses.discard(request_id)
             self.request_counts[ranch_id] -= 1
             if not self.request_counts[ranch_id]:
                 del self.request_counts[ranch_id], self._assigned_at[ranch_id]
+
+    @property
+    def is_started(self) -> bool:
+        return self._channel is not None
+
+    def stop_process(self) -> None:
+        """End the requests in progress. The next request starts another process."""
+        if channel := self._channel:
+            self._channel = None
+            channel.transport.abort()
 
     async def check_api_worker(self) -> None:
         """Start the process unless it runs, and kill it if it does not answer."""
@@ -104,6 +118,9 @@ class _Worker:
 
     async def send_notifications(self, ranch_ids: list[str]) -> None:
         await (await self._open_channel()).call("send_notifications", ranch_ids)
+
+    async def prune_status_log(self) -> None:
+        await (await self._open_channel()).call("prune_status_log")
 
     async def receive_message(self, request_id: int) -> Message:
         request = self._requests.get(request_id)
@@ -178,6 +195,8 @@ class WorkerPool:
         self._node = node
         self._bulk_worker = _Worker(fork_server, node, overload.BULK_WORKER_NICENESS)
         self._urgent_worker = self._bulk_worker
+        self._stream_worker = _Worker(fork_server, node, 0)  # It starts with the first stream.
+        self._streamed_at = 0.0
         self._urgent_slots = UrgentSlots()
         self._interactive_workers = [
             _Worker(fork_server, node, 0) for _ in range(node.settings.api_worker_count)
@@ -194,6 +213,21 @@ class WorkerPool:
         self._node.checks.signals.send_notifications = self._bulk_worker.send_notifications
         for worker in (self._bulk_worker, *self._edit_workers):
             self._node.tasks.start_periodic(worker.check_api_worker, HEALTH_CHECK_INTERVAL_S)
+        self._node.tasks.start_periodic(self._check_stream_worker, HEALTH_CHECK_INTERVAL_S)
+        self._node.tasks.start_periodic(self._bulk_worker.prune_status_log, status_log.RETENTION_S)
+
+    def end_streams(self) -> None:
+        self._stream_worker.stop_process()
+
+    async def _check_stream_worker(self) -> None:
+        """If this node cannot serve the API, its clients reconnect, and so reach another."""
+        if self._stream_worker.request_counts:
+            self._streamed_at = time.monotonic()
+        is_unused = time.monotonic() - self._streamed_at > STREAM_WORKER_IDLE_TIMEOUT_S
+        if is_unused or self._node.find_api_refusal():
+            self.end_streams()
+        elif self._stream_worker.is_started:
+            await self._stream_worker.check_api_worker()
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         ranch_id = match[1] if (match := _RANCH_PATH.match(scope["path"])) else ""
@@ -221,6 +255,9 @@ class WorkerPool:
             await send_problem(send, error)
 
     def _select_worker(self, ranch_id: str, scope: Scope) -> _Worker:
+        if overload.is_stream_request(scope):
+            self._streamed_at = time.monotonic()
+            return self._stream_worker
         if overload.is_bulk_request(scope) or not self._interactive_workers:
             return self._bulk_worker
         return min(

@@ -34,6 +34,7 @@ from cuesta.service.overload import (
 from cuesta.service.runtime.clock import VerifiedClock
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.service.settings import NodeSettings
+from cuesta.storage.collars.status_log import StatusLogPruner
 from cuesta.storage.connection.admission import WorkClass
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import RequestError, StoreUnavailableError
@@ -60,12 +61,21 @@ class ApiWorker:
 
     def __init__(self, settings: NodeSettings, clock: VerifiedClock) -> None:
         self._clock = clock
-        self._channel = Channel([self.handle_request, self.get_health, self.warm_up, self.send_notifications])
+        self._channel = Channel(
+            [
+                self.handle_request,
+                self.get_health,
+                self.warm_up,
+                self.send_notifications,
+                self.prune_status_log,
+            ]
+        )
         pool_size = WORKER_POOL_SIZE if settings.api_worker_count else SOLE_WORKER_POOL_SIZE
         self._database = Database(settings.database_url, pool_size)
         self._refusals = {WorkClass.NORMAL: ApiRefusals(), WorkClass.READ: ApiRefusals()}
         self._database.add_change_listener(partial(self._channel.start_call, "announce_change"))
         self._notifier = Notifier(self._database, clock, BackgroundTasks())
+        self._log_pruner = StatusLogPruner(self._database)
         live_view = cast(LiveView, _RemoteLiveView(self._channel))
         self._app = create_app(self._database, settings, live_view, clock)
         load_edit_code(self._app)
@@ -118,6 +128,10 @@ class ApiWorker:
         except TimeoutError:
             if not timeout.expired():
                 raise
+
+    async def prune_status_log(self) -> None:
+        with suppress(StoreUnavailableError):
+            await self._log_pruner.prune_status_log()
 
     async def handle_request(
         self, request_id: int, scope: Scope, clock_offset_bounds_s: tuple[float, float]

@@ -143,7 +143,7 @@ async def _list_tables(connection: Connection) -> dict[str, list[str]]:
             SELECT confrelid::regclass::text FROM pg_constraint WHERE conrelid = c.oid AND contype = 'f'
         ) FROM pg_class c
         WHERE relnamespace = to_regnamespace(current_schema()) AND relkind = 'r'
-            AND relname NOT IN ('schema_migrations', 'nodes', 'placement')
+            AND relname NOT IN ('schema_migrations', 'nodes', 'placement', 'status_log')
         ORDER BY oid
         """
     )

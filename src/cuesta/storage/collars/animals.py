@@ -1,13 +1,10 @@
-"""Counts animals by what holds them, and finds those that are unfenced without a warning."""
+"""Finds the animals that are unfenced without a warning."""
 
-from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable
+from collections import defaultdict
+from collections.abc import Collection
 
 from asyncpg import Record
 
-from cuesta.domain.state import PlanState
-from cuesta.domain.status import AnimalState, get_animal_state
-from cuesta.domain.timelines import digest_fence
 from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.report import Containment
 from cuesta.storage.collars.collar_states import (
@@ -17,12 +14,9 @@ from cuesta.storage.collars.collar_states import (
     IS_UNENFORCED,
     REPORTED_CONTAINMENT,
 )
-from cuesta.storage.collars.status_counts import AnimalGroup
 from cuesta.storage.connection.database import Connection
 from cuesta.storage.plans.announcements import list_announced_collars
-from cuesta.storage.plans.versions import fetch_version_fences
 from cuesta.storage.ranches.event_log import NewEvent
-from cuesta.storage.ranches.transactions import RanchSnapshot
 
 _IS_UNCHECKED = "unfenced_since > coalesce(checked_unfenced_since, 0)"
 # This is true for a row of `contacts` that `find_unfenced_events` must see again, because its fix was
@@ -53,31 +47,6 @@ _CLAIM_UNFENCED_PERIODS = f"""
     ) AS move_key
     FROM claimed JOIN cohorts USING (cohort_id) WHERE {IS_FENCE_DUE} ORDER BY dev_eui
 """
-
-
-async def count_animals(
-    ranch: RanchSnapshot, state: PlanState, animal_groups: Iterable[AnimalGroup]
-) -> dict[str, Counter[AnimalState | None]]:
-    """Return the number of animals in each state, by the key of each herd of `state`."""
-    cohorts = {cohort.cohort_id: cohort for cohort in state.cohorts}
-    groups = [(cohorts[each.cohort_id], each.animal_facts, each.collar_count) for each in animal_groups]
-    # An earlier version has the due fence too if that fence was assigned again.
-    other_versions = {
-        facts.reported_version
-        for cohort, facts, _ in groups
-        if facts.reported_version and facts.reported_version != cohort.schedule.versions[0]
-    }
-    digests: dict[int | None, str] = {
-        version: digest_fence(each.fence)
-        for version, each in (await fetch_version_fences(ranch, other_versions)).items()
-    }
-    counts: dict[str, Counter[AnimalState | None]] = {herd_key: Counter() for herd_key in state.herds}
-    for cohort, facts, count in groups:
-        due_digest = state.list_steps(cohort)[0].move.fence_digest
-        version = facts.reported_version
-        reports_due_fence = version == cohort.schedule.versions[0] or digests.get(version) == due_digest
-        counts[cohort.herd_key][get_animal_state(facts, bool(due_digest), reports_due_fence)] += count
-    return counts
 
 
 async def find_unfenced_events(connection: Connection, dev_euis: Collection[str]) -> list[NewEvent]:

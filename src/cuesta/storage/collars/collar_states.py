@@ -1,14 +1,23 @@
 """Reads the facts about collars from which `cuesta.domain.status` derives their status."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
+from asyncpg import Record
 from msgspec import Struct
 
 from cuesta.domain.ear_tags import remove_separators
-from cuesta.domain.status import NO_FIX_TIMEOUT_S, SILENCE_S, CollarFacts, get_collar_readiness
+from cuesta.domain.status import (
+    NO_FIX_TIMEOUT_S,
+    SILENCE_S,
+    AnimalFacts,
+    AnimalState,
+    CollarFacts,
+    get_collar_readiness,
+)
 from cuesta.protocol.fence import Point
 from cuesta.protocol.report import Containment
+from cuesta.storage.collars.animal_states import AnimalReport, fetch_animal_states
 from cuesta.storage.collars.ear_tags import resolve_collar
 from cuesta.storage.connection.batches import BATCH_SIZE, iterate_batches
 from cuesta.storage.connection.database import Connection, Database
@@ -38,12 +47,12 @@ UNKNOWN_VERSION = """CASE
         THEN reported_stored_version
     ELSE 0
 END"""
-# The fields of `CollarFacts`, from `collars c LEFT JOIN contacts`. $2 is the present time.
-FACT_COLUMNS = f"""
+# The fields of `CollarFacts`, from `collars c LEFT JOIN contacts`, at the time `now`.
+_format_fact_columns = f"""
     desired_version, confirmed_version, stored_version, {UNKNOWN_VERSION} AS unknown_version,
     (SELECT version_floor FROM installation),
     seen_at IS NOT NULL OR greatest(confirmed_version, stored_version) > 0 AS is_heard,
-    coalesce(seen_at, registered_at) < $2::float8 - {SILENCE_S} AS is_silent,
+    coalesce(seen_at, registered_at) < {{now}} - {SILENCE_S} AS is_silent,
     CASE WHEN rejected_after >= coalesce(seen_at, 0) THEN rejection ELSE condition END AS condition,
     lost_version IS NOT DISTINCT FROM confirmed_version AS has_lost_storage, has_wrong_clock,
     has_valid_time IS FALSE AS lacks_valid_time,
@@ -65,7 +74,8 @@ FACT_COLUMNS = f"""
             )
         ) IS NOT TRUE
     END IS TRUE AS has_lost_stored_move
-"""
+""".format
+FACT_COLUMNS = _format_fact_columns(now="$2::float8")
 FACT_NAMES = ", ".join(CollarFacts._fields)
 
 # This is the version of the release that a retired collar `c` has yet to confirm, or NULL.
@@ -111,7 +121,10 @@ class CollarPlan(NamedTuple):
 class Collar(Struct, frozen=True, gc=False):
     facts: CollarFacts
     plan: CollarPlan
-    is_unenforced: bool
+    animal_facts: AnimalFacts
+    animal_state: AnimalState | None
+    ranch_id: str
+    cohort_id: str | None
     dev_eui: str
     herd_id: str
     animal_key: str
@@ -151,9 +164,15 @@ IS_FENCE_DUE = """coalesce((
     WHERE v.cohort_id = cohorts.cohort_id AND v.version = cohorts.versions[1]
 ), false)"""
 _FACT_COUNT = len(CollarFacts._fields)
+_COLUMNS = f"{ANIMAL_FACTS}, c.{', '.join(Collar.__struct_fields__[4:])}"
 _SELECT_COLLARS = f"""
-    SELECT {FACT_COLUMNS}, cohort_id, {IS_UNENFORCED}, {", ".join(Collar.__struct_fields__[3:])}
-    FROM collars c LEFT JOIN contacts USING (dev_eui) WHERE c.ranch_id = $1
+    SELECT {FACT_COLUMNS}, {_COLUMNS} FROM collars c LEFT JOIN contacts USING (dev_eui) WHERE c.ranch_id = $1
+"""
+_SELECT_COLLARS_AT_TIMES = f"""
+    SELECT collar.* FROM unnest($1::text[], $2::float8[]) AS listed (id, now), LATERAL (
+        SELECT {_format_fact_columns(now="listed.now")}, {_COLUMNS}
+        FROM collars c {JOIN_CONTACTS} WHERE c.dev_eui = listed.id OFFSET 0
+    ) AS collar
 """
 
 
@@ -167,11 +186,39 @@ async def select_collars(ranch: RanchSnapshot, condition: str, *arguments: objec
     """Return the ranch's collars that meet an SQL `condition`, whose parameters start at $3."""
     query = f"{_SELECT_COLLARS} AND {condition}"
     rows = await ranch.connection.fetch(query, ranch.ranch_id, ranch.now, *arguments)
-    plans = await fetch_collar_plans(ranch.connection, {row["cohort_id"] for row in rows})
+    return await _parse_collars(ranch.connection, rows)
+
+
+async def fetch_collars_at(connection: Connection, times: Mapping[str, float]) -> list[Collar]:
+    """Return collars of any ranches. `times` maps each DevEUI to the present time of its ranch."""
+    if not times:
+        return []
+    rows = await connection.fetch(_SELECT_COLLARS_AT_TIMES, list(times), list(times.values()))
+    return await _parse_collars(connection, rows)
+
+
+async def _parse_collars(connection: Connection, rows: Sequence[Record]) -> list[Collar]:
+    if not rows:
+        return []
+    plans = await fetch_collar_plans(connection, {row["cohort_id"] for row in rows})
+    keys = [(row["ranch_id"], row["cohort_id"], row[_FACT_COUNT]) for row in rows]
+    reports = {
+        (ranch_id, cohort_id, facts): AnimalReport(
+            ranch_id, plans[cohort_id].versions[0], plans[cohort_id].is_fence_due, AnimalFacts._make(facts)
+        )
+        for ranch_id, cohort_id, facts in set(keys)
+    }
+    states = await fetch_animal_states(connection, reports.values())
     return [
-        Collar(CollarFacts(*row[:_FACT_COUNT]), plans[row["cohort_id"]], *row[_FACT_COUNT + 1 :])
-        async for batch in iterate_batches(rows)
-        for row in batch
+        Collar(
+            CollarFacts._make(row[:_FACT_COUNT]),
+            plans[key[1]],
+            reports[key].facts,
+            states[reports[key]] if key[1] else None,
+            *row[_FACT_COUNT + 1 :],
+        )
+        async for batch in iterate_batches(list(zip(rows, keys, strict=True)))
+        for row, key in batch
     ]
 
 

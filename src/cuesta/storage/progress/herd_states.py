@@ -17,11 +17,19 @@ from cuesta.domain.status import (
     get_herd_readiness,
 )
 from cuesta.domain.timelines import Move, Timeline, get_due_move, list_pending_moves
-from cuesta.storage.collars.animals import count_animals
+from cuesta.storage.collars.animal_states import AnimalReport, fetch_animal_states
 from cuesta.storage.collars.status_counts import AnimalGroup, fetch_animal_groups
 from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.progress.edit_progress import Progress
 from cuesta.storage.ranches.transactions import RanchSnapshot
+
+
+class Member(NamedTuple):
+    """All that one collar contributes to the status of its herd."""
+
+    cohort_id: str | None
+    facts: CollarFacts
+    animal_state: AnimalState | None
 
 
 class _CohortPlan(NamedTuple):
@@ -92,32 +100,38 @@ async def summarize_herds(
     ranch: RanchSnapshot, state: PlanState, groups: Sequence[AnimalGroup]
 ) -> list[HerdStatus]:
     cohorts = {cohort.cohort_id: cohort for cohort in state.cohorts}
-    members: defaultdict[str, dict[str, Counter[CollarFacts]]] = defaultdict(dict)
-    for group in groups:
-        cohort = cohorts[group.cohort_id]
-        members[cohort.herd_key].setdefault(group.cohort_id, Counter())[group.facts] += group.collar_count
-    animal_counts = await count_animals(ranch, state, groups)
-    return [
-        _summarize_herd(
-            state,
-            herd,
-            [(cohorts[key], counts) for key, counts in members[herd.key].items()],
-            animal_counts[herd.key],
+    reports = [
+        AnimalReport(
+            ranch.ranch_id,
+            cohort.schedule.versions[0],
+            bool(state.list_steps(cohort)[0].move.fence_digest),
+            group.animal_facts,
         )
-        for herd in state.herds.values()
+        for group in groups
+        for cohort in [cohorts[group.cohort_id]]
     ]
+    animal_states = await fetch_animal_states(ranch.connection, reports)
+    members: defaultdict[str, Counter[Member]] = defaultdict(Counter)
+    for group, report in zip(groups, reports, strict=True):
+        member = Member(group.cohort_id, group.facts, animal_states[report])
+        members[cohorts[group.cohort_id].herd_key][member] += group.collar_count
+    return [summarize_herd(state, herd, cohorts, members[herd.key]) for herd in state.herds.values()]
 
 
-def _summarize_herd(
-    state: PlanState,
-    herd: Herd,
-    members: Sequence[tuple[Cohort, Counter[CollarFacts]]],
-    animal_counts: Counter[AnimalState | None],
+def summarize_herd(
+    state: PlanState, herd: Herd, cohorts: Mapping[str | None, Cohort], members: Mapping[Member, int]
 ) -> HerdStatus:
+    """`cohorts` has those of `state` by id, and `members` the number of the herd's collars of each kind."""
+    counts_by_cohort: defaultdict[str | None, Counter[CollarFacts]] = defaultdict(Counter)
+    animal_counts: Counter[AnimalState | None] = Counter()
+    for (cohort_id, facts, animal_state), count in members.items():
+        counts_by_cohort[cohort_id][facts] += count
+        animal_counts[animal_state] += count
     plans = []
     readiness_counts: Counter[Readiness] = Counter()
     synced_count = penned_count = 0
-    for cohort, collar_counts in members:
+    for cohort_id, collar_counts in counts_by_cohort.items():
+        cohort = cohorts[cohort_id]
         steps = state.list_steps(cohort)
         versions = cohort.schedule.versions
         step_keys = ((step.starts_at, step.move.key) for step in steps)

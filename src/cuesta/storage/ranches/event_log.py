@@ -57,6 +57,15 @@ async def append_events(connection: Connection, events: Sequence[NewEvent]) -> N
     )
 
 
+async def poll_last_sequences(database: Database, ranch_ids: Sequence[str]) -> dict[str, int]:
+    """Return the number of each ranch's latest event. The result may only decide whether to list events."""
+    query = """
+        SELECT ranch_id, (SELECT coalesce(max(sequence), 0) FROM events WHERE ranch_id = listed.ranch_id)
+        FROM unnest($1::text[]) AS listed (ranch_id)
+    """
+    return {row[0]: row[1] for row in await database.poll(query, ranch_ids)}
+
+
 async def list_events(database: Database, ranch_id: str, after: int, limit: int) -> list[Event]:
     """Return the events with a sequence number above `after`, oldest first."""
     async with database.read() as connection:

@@ -2,6 +2,8 @@
 
 const PAGE_SIZE = 10_000;
 const REQUEST_TIMEOUT_MS = 15_000;
+const STREAM_TIMEOUT_MS = 8_000; // A stream has a message or a comment every 2 s.
+const TIMEOUT_REASON = new Error("timeout");
 const UPLOAD_TIMEOUT_MS = 180_000;
 // A proxy's own response, even a 4xx, says nothing about the request or its token.
 const PROXY_PROBLEM = { status: 502, code: "server_unavailable" };
@@ -56,6 +58,26 @@ export class ApiClient {
       cursor = page.next_cursor;
     } while (cursor);
     return items;
+  }
+
+  /** Yield the JSON of each server-sent event. EventSource cannot send a token. */
+  async *streamMessages(path, query, signal) {
+    const options = { query, signal, timeoutMs: STREAM_TIMEOUT_MS };
+    const response = await this.#request("GET", path, options, async (each) => each);
+    if (!response?.headers.get("Content-Type")?.startsWith("text/event-stream")) throw new ApiError(PROXY_PROBLEM);
+    const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+    const readChunk = () => reader.read().catch(throwNetworkError);
+    let partialLine = "";
+    try {
+      for (let chunk = await readChunk(); !chunk.done; chunk = await readChunk()) {
+        const lines = chunk.value.split("\n");
+        lines[0] = partialLine + lines[0];
+        partialLine = lines.pop();
+        for (const line of lines) if (line.startsWith("data:")) yield JSON.parse(line.slice("data:".length));
+      }
+    } finally {
+      reader.cancel().catch(() => {});
+    }
   }
 
   /** `options` is { query, headers, signal, timeoutMs }. */
@@ -118,7 +140,7 @@ function createIdleTimeout(timeoutMs) {
   let timer;
   function restartTimer() {
     clearTimeout(timer);
-    timer = setTimeout(() => controller.abort(), timeoutMs);
+    timer = setTimeout(() => controller.abort(TIMEOUT_REASON), timeoutMs);
   }
   function transform(chunk, output) {
     restartTimer();
@@ -137,8 +159,9 @@ async function readDownload(response, filename) {
   return isReplaced || blob.size < Number(response.headers.get("File-Size")) ? throwNetworkError() : blob;
 }
 
-function throwNetworkError() {
-  throw new ApiError({ status: 0, code: "network_error" });
+function throwNetworkError(cause) {
+  const isTimeout = cause === TIMEOUT_REASON;
+  throw Object.assign(new ApiError({ status: 0, code: "network_error" }), { isTimeout });
 }
 
 async function parseProblem(response) {

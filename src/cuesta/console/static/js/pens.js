@@ -11,7 +11,7 @@ export async function loadPens(api, collars, previousPens = []) {
   }
 
   async function loadGeometry(pen) {
-    // After a failure, such as that of a collar that was just retired, the next poll tries again.
+    // After a failure, such as that of a collar that was just retired, the next message tries again.
     const plan = await api.get(["collars", pen.collars[0].dev_eui, "plan"]).catch(() => null);
     if (plan?.current?.is_individual) pen.geometry = plan.current.edit.geometry;
   }

@@ -1,25 +1,26 @@
-// One ranch's data: the live state, which is polled, and the map features, which rarely change.
+// One ranch's data: the view that the server pushes, and the map features, which it only announces.
 
+import { CollarCopy } from "./collar-copy.js";
 import { FEATURE_KINDS } from "./feature-kinds.js";
 import { compareText } from "./format.js";
 import { mergeGateways } from "./gateway-status.js";
 import { loadPens } from "./pens.js";
-import { Poller } from "./poller.js";
 import { takePrefetchedResponse } from "./prefetch.js";
-import { getAnimalName } from "./status.js";
+import { Subscription } from "./subscription.js";
 
-const FEATURE_MAX_AGE_MS = 30_000;
+// The next stream returns to the ranch's node, if a failure had diverted this one.
+const MAX_STREAM_DURATION_S = 1800;
 
 export class RanchStore {
   #api;
   #ranchId;
-  #features = [];
-  #featuresExpireAt = 0;
+  #copy = new CollarCopy();
+  #isBehindBufferingProxy = null; // This is unknown until the first stream has a message or times out.
 
   constructor(api, ranchId, signal, onChange) {
     this.#ranchId = ranchId;
     this.#api = api;
-    this.poller = new Poller({ load: (previous) => this.#loadState(previous), onChange, signal });
+    this.source = new Subscription({ follow: (streamSignal) => this.#followView(streamSignal), onChange, signal });
   }
 
   /**
@@ -27,7 +28,7 @@ export class RanchStore {
    * its `collars`, and only the first of its `scheduled_edits`.
    */
   get state() {
-    return this.poller.data;
+    return this.source.data;
   }
 
   getRanchName() {
@@ -46,49 +47,79 @@ export class RanchStore {
     return this.state.features.filter((feature) => feature.kind === kind);
   }
 
-  /** Reload everything, including the features. */
+  /** Show every change that was saved before this call. */
   refresh() {
-    this.#featuresExpireAt = 0;
-    return this.poller.refresh();
+    return this.source.refresh();
   }
 
-  async #loadState(previous) {
-    const [ranch, herds, feed, gateways, features] = await Promise.all([
-      this.#api.get([]),
-      this.#api.listAll(["herds"], { move_limit: 1 }),
-      this.#loadCollars(previous?.feed),
-      this.#api.listAll(["gateways"]),
-      this.#loadFeatures(),
+  async *#followView(signal) {
+    await this.#loadMissedCollars(signal);
+    const herdsById = new Map();
+    const requestedAt = Date.now(); // Unlike performance.now(), this advances while the device sleeps.
+    for await (const update of this.#receiveUpdates(signal)) {
+      this.#copy.applyChanges({ ...update, items: update.collars, removed: update.removed_collars });
+      applyHerdChanges(herdsById, update);
+      yield { data: await this.#buildState(update, herdsById), readAt: requestedAt + 1000 * update.elapsed_s };
+    }
+  }
+
+  /** Some proxies deliver nothing of a response until it has ended. Each stream then has only one message. */
+  async *#receiveUpdates(signal) {
+    const durationS = this.#isBehindBufferingProxy ? 0 : Math.round(MAX_STREAM_DURATION_S * (1 - Math.random() / 2));
+    const query = { cursor: this.#copy.cursor, duration_s: durationS };
+    try {
+      for await (const update of this.#api.streamMessages(["view", "stream"], query, signal)) {
+        this.#isBehindBufferingProxy ??= false;
+        yield update;
+      }
+    } catch (error) {
+      if (error.isTimeout) this.#isBehindBufferingProxy ??= true;
+      throw error;
+    }
+  }
+
+  /** Unlike a stream, the change feed is compressed and has pages. */
+  async #loadMissedCollars(signal) {
+    let page;
+    do {
+      page =
+        (await takePrefetchedResponse("ranches", this.#ranchId, "collar-changes")) ??
+        (await this.#api.get(["collar-changes"], { cursor: this.#copy.cursor }));
+      signal.throwIfAborted();
+      this.#copy.applyChanges(page);
+    } while (page.has_more);
+  }
+
+  async #buildState(update, herdsById) {
+    const { time } = update;
+    const previous = this.state;
+    const ranch = { ...(update.ranch ?? previous.ranch), time };
+    const collars = this.#copy.listCollars();
+    const herds = new Map([...herdsById].map(([id, herd]) => [id, { ...herd, collars: [] }]));
+    for (const collar of collars) herds.get(collar.herd_id)?.collars.push(collar);
+    const [features, pens] = await Promise.all([
+      ranch.map_revision === previous?.ranch.map_revision ? previous.features : this.#loadFeatures(),
+      loadPens(this.#api, collars, previous?.pens),
     ]);
-    const collars = feed.items;
-    herds.sort((left, right) => compareText(left.id, right.id));
-    const herdsById = new Map(herds.map((herd) => [herd.id, Object.assign(herd, { collars: [] })]));
-    for (const collar of collars) herdsById.get(collar.herd_id)?.collars.push(collar);
-    const pens = await loadPens(this.#api, collars, previous?.pens);
-    return { time: ranch.time, ranch, herds, collars, gateways: mergeGateways(gateways), features, pens, feed };
-  }
-
-  /** Apply the change feed to the previous result, which stays unchanged because loads can overlap. */
-  async #loadCollars(previousFeed) {
-    const { items: collars = [], cursor } = previousFeed ?? {};
-    const page =
-      (await takePrefetchedResponse("ranches", this.#ranchId, "collar-changes")) ??
-      (await this.#api.get(["collar-changes"], { cursor }));
-    const changedDevEuis = new Set([...page.removed, ...page.items.map((collar) => collar.dev_eui)]);
-    const unchanged = page.is_reset ? [] : collars.filter((collar) => !changedDevEuis.has(collar.dev_eui));
-    const feed = { items: [...unchanged, ...page.items], cursor: page.cursor };
-    feed.items.sort((left, right) => compareText(getAnimalName(left), getAnimalName(right)));
-    return page.has_more ? this.#loadCollars(feed) : feed;
+    const gateways = update.gateways ? mergeGateways(update.gateways) : previous.gateways;
+    const sortedHerds = [...herds.values()].sort((left, right) => compareText(left.id, right.id));
+    return { time, ranch, herds: sortedHerds, collars, gateways, features, pens };
   }
 
   async #loadFeatures() {
-    if (Date.now() >= this.#featuresExpireAt) {
-      const lists = await Promise.all(
-        Object.values(FEATURE_KINDS).map((kind) => this.#api.listAll([kind.collection])),
-      );
-      this.#features = lists.flat().sort((left, right) => compareText(left.name, right.name));
-      this.#featuresExpireAt = Date.now() + FEATURE_MAX_AGE_MS;
-    }
-    return this.#features;
+    const lists = await Promise.all(Object.values(FEATURE_KINDS).map((kind) => this.#api.listAll([kind.collection])));
+    return lists.flat().sort((left, right) => compareText(left.name, right.name));
+  }
+}
+
+function applyHerdChanges(herdsById, { herds = [], removed_herds: removedIds = [], herd_progress: progress = [] }) {
+  for (const id of removedIds) herdsById.delete(id);
+  for (const herd of herds) herdsById.set(herd.id, herd);
+  for (const { rollouts, ...counts } of progress) {
+    const herd = herdsById.get(counts.id);
+    const [currentEdit, ...scheduledEdits] = [herd.current_edit, ...herd.scheduled_edits].map(
+      (edit, index) => edit && { ...edit, ...rollouts[index] },
+    );
+    herdsById.set(herd.id, { ...herd, ...counts, current_edit: currentEdit, scheduled_edits: scheduledEdits });
   }
 }

@@ -134,7 +134,7 @@ export function describeEstimate(estimate) {
   });
 }
 
-/** Return { tone, title, detail, animals?, counts? } for a herd's readiness. `isCurrent` is that of its poller. */
+/** Return { tone, title, detail, animals?, counts? } for a herd's readiness. `isCurrent` is that of its source. */
 export function describeReadiness(herd, isCurrent) {
   if (!isCurrent) return UNKNOWN_STATUS;
   if (!herd.collar_count) return { tone: "neutral", title: translate("The herd is empty") };

@@ -39,12 +39,12 @@ export function createCooperativePage(session) {
 
 class CooperativeStore {
   constructor(api, signal, onChange) {
-    this.poller = new Poller({ load: () => loadState(api), intervalMs: POLL_INTERVAL_MS, signal, onChange });
+    this.source = new Poller({ load: () => loadState(api), intervalMs: POLL_INTERVAL_MS, signal, onChange });
   }
 
   /** Return { time, ranches, gateways, nodes }, or null before the first load. */
   get state() {
-    return this.poller.data;
+    return this.source.data;
   }
 
   getRanchName(ranchId) {
@@ -52,7 +52,7 @@ class CooperativeStore {
   }
 
   refresh() {
-    return this.poller.refresh();
+    return this.source.refresh();
   }
 }
 

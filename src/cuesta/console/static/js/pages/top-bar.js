@@ -20,7 +20,7 @@ export function createTopBar({ session, store }, { title, detail, leading, actio
     ),
     action,
   );
-  const { error, data } = store.poller;
+  const { error, data } = store.source;
   const message = error && [describeError(error), " ", data && translate("What you see may be out of date.")];
   return [bar, createElement("div.banner", { role: "alert" }, message)];
 }

@@ -59,7 +59,7 @@ export function createAnimalView(context, devEui) {
     patchChildren(
       element,
       createViewHeader(getAnimalName(collar), buildLink("animals")),
-      createStatusNotice(collar, store.poller.isCurrent),
+      createStatusNotice(collar, store.source.isCurrent),
       createAnimalFacts(context, collar, plan),
       createButtonRow(
         createLinkButton(translate("History and proof"), buildLink("animal-history", getAnimalName(collar))),

@@ -27,7 +27,7 @@ const FILTERS = new Map([
   ["all", { label: translate("All"), matches: () => true }],
   ["find", { label: translate("To find"), matches: (collar) => collar.needs_attention }],
   ["waiting", { label: translate("Waiting"), matches: (collar) => !collar.has_due_fence }],
-  ["previous", { label: translate("Old fence"), matches: isHeldByEarlierFence }],
+  ["previous", { label: translate("Old fence"), matches: (collar) => collar.animal_state === "previous" }],
   [
     "outside",
     {
@@ -36,10 +36,6 @@ const FILTERS = new Map([
     },
   ],
 ]);
-
-function isHeldByEarlierFence({ containment, handover, has_due_fence: hasDueFence }) {
-  return containment !== "escaped" && (handover !== "none" || (containment === "contained" && !hasDueFence));
-}
 
 export function createAnimalsView(context, filterName, herdId) {
   const { store, map } = context;

@@ -36,7 +36,7 @@ export function createHerdView(context, herdId) {
   function update() {
     const herd = store.findHerd(herdId);
     if (!herd) return patchChildren(element, createNotFoundView().element);
-    const readiness = describeReadiness(herd, store.poller.isCurrent);
+    const readiness = describeReadiness(herd, store.source.isCurrent);
     patchChildren(
       element,
       createViewHeader(herd.id, buildLink("herds")),
@@ -73,7 +73,7 @@ function createPlanCard({ store, buildLink }, herd) {
       translate("{count} move|{count} moves", { count: herd.scheduled_count }),
     ),
     createHint(describeNextMove(herd.scheduled_edits[0], store.state.ranch)),
-    createStorageNotice(herd.stored_until, store.state.ranch, store.poller.isCurrent),
+    createStorageNotice(herd.stored_until, store.state.ranch, store.source.isCurrent),
   );
 }
 

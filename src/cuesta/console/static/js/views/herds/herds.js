@@ -52,7 +52,7 @@ export function createReadinessNotice({ tone, title, detail, animals, counts }) 
 
 function createSummary({ store, buildLink }, herds) {
   const { collars, gateways } = store.state;
-  const { isCurrent } = store.poller;
+  const { isCurrent } = store.source;
   const attentionCount = collars.filter((collar) => collar.needs_attention).length;
   return createElement(
     "div.tiles",
@@ -80,7 +80,7 @@ function createHerdCard({ store, buildLink }, herd) {
     "a.card",
     { href: buildLink("herd", herd.id) },
     createCardHeader(herd.id, describeFence(herd.current_edit)),
-    createReadinessNotice(describeReadiness(herd, store.poller.isCurrent)),
+    createReadinessNotice(describeReadiness(herd, store.source.isCurrent)),
     createMarks(herd.warnings.filter(isRisk).slice(0, 1)),
     nextMove && createHint(describeNextMove(nextMove, store.state.ranch)),
   );

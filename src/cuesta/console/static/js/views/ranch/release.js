@@ -92,7 +92,7 @@ function createSavedNotice() {
 function createProgress(context, herds) {
   const sumField = (field) => herds.reduce((sum, herd) => sum + herd[field], 0);
   const [count, total] = [sumField("ready_count"), sumField("collar_count")];
-  const { tone, title, detail } = context.store.poller.isCurrent
+  const { tone, title, detail } = context.store.source.isCurrent
     ? describeProgress(count, total)
     : UNKNOWN_STATUS;
   return [

@@ -1,0 +1,272 @@
+"""The pushed view of a ranch, which must equal what the read routes return."""
+
+import asyncio
+import contextlib
+import json
+import time
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+from cuesta.api.views import hub, reads
+from cuesta.client.transport import ApiError
+from cuesta.domain.status import SILENCE_S
+from cuesta.protocol.report import Containment
+from cuesta.protocol.tags import ReceiptKind
+from cuesta.schema.views import ViewUpdate
+from cuesta.storage.collars import change_feed, status_log
+from tests.support.api import (
+    ADMIN_TOKEN,
+    EAST_PADDOCK,
+    HERD_ID,
+    allocate_dev_euis,
+    join_by_invitation,
+    open_database,
+)
+from tests.support.views import RanchCopy, follow_view
+
+TIMEOUT_S = 15
+NEVER = hub._Pace(1, 3600, 3600)
+
+
+@pytest.fixture
+def without_turns(monkeypatch):
+    """Leave only what every tick checks, as in a large fleet between two turns."""
+    for name in ("_SWEEP_PACE", "_REPORT_PACE", "_ASSESSMENT_PACE"):
+        monkeypatch.setattr(hub, name, NEVER)
+
+
+class Watcher:
+    def __init__(self, ranch, copy, updates):
+        self.ranch, self.copy, self.updates = ranch, copy, updates
+
+    async def read_update(self):
+        update = await asyncio.wait_for(anext(self.updates), TIMEOUT_S)
+        ViewUpdate.model_validate(update)
+        return update
+
+    async def wait_until_equal(self, compared_herd_fields=None):
+        """Return the messages until the copy equals the answers of the read routes."""
+        collars = (await self.ranch.send_request("GET", "/collars")).json["items"]
+        herds = (await self.ranch.send_request("GET", "/herds?move_limit=1")).json["items"]
+        expected = {each["dev_eui"]: each for each in collars}, select_fields(herds, compared_herd_fields)
+        updates, deadline = [], time.monotonic() + TIMEOUT_S
+        while True:
+            actual = self.copy.collars, select_fields(self.copy.herds.values(), compared_herd_fields)
+            if actual == expected or time.monotonic() > deadline:
+                assert actual == expected
+                return updates
+            updates.append(await self.read_update())
+
+
+def select_fields(herds, names):
+    """Omit the estimated time, which differs between any two reads."""
+    text = json.dumps({herd["id"]: {name: herd[name] for name in names or herd} for herd in herds})
+    return json.loads(text, object_hook=lambda fields: fields | {"estimated_completion_at": None})
+
+
+@contextlib.asynccontextmanager
+async def watch_ranch(ranch, copy=None, token=None):
+    copy = copy or RanchCopy()
+    async with follow_view(ranch.server.url, token or ranch.token, ranch.id, copy) as updates:
+        watcher = Watcher(ranch, copy, updates)
+        watcher.first_update = await watcher.read_update()
+        yield watcher
+
+
+async def watch_settled_ranch(stack, ranch):
+    """A process's first tick reloads every view. The second heartbeat comes after that."""
+    watcher = await stack.enter_async_context(watch_ranch(ranch))
+    while len(await watcher.read_update()) > 2:
+        pass
+    return watcher
+
+
+@pytest.fixture
+async def stack():
+    async with contextlib.AsyncExitStack() as exit_stack:
+        yield exit_stack
+
+
+async def test_the_copy_follows_a_rollout_and_every_kind_of_operation(ranch, other_ranch):
+    first, second, third = ranch.dev_euis
+    [new] = allocate_dev_euis(1)
+    async with watch_ranch(ranch) as watcher:
+        assert await watcher.wait_until_equal() == []
+        edit = await ranch.move_herd()
+        await watcher.wait_until_equal()
+        await ranch.acknowledge_edit(edit, [first, second])
+        await ranch.report_contact(first, reported_version=edit.version, containment=Containment.CONTAINED)
+        await watcher.wait_until_equal()
+        assert watcher.copy.collars[first]["animal_state"] == "inside"
+        due_at = datetime.now(UTC).replace(microsecond=0) + timedelta(minutes=10)
+        scheduled = await ranch.move_herd(EAST_PADDOCK, activate_at=due_at)
+        await ranch.acknowledge_edit(scheduled, [first], ReceiptKind.STORED)
+        await watcher.wait_until_equal()
+        ranch.set_time(due_at + timedelta(seconds=1))
+        while watcher.copy.herds[HERD_ID]["current_edit"]["id"] != scheduled.id:
+            await watcher.read_update()
+        await watcher.wait_until_equal()
+        assert watcher.copy.collars[first]["animal_state"] == "previous"
+        for method, path, body in [
+            ("POST", "/collars", {"collars": [{"dev_eui": new, "herd_id": HERD_ID}]}),
+            ("POST", "/herds", {"id": "calves", "dev_euis": [second, new]}),
+            ("PATCH", f"/collars/{first}", {"animal_id": "NZ-99"}),
+            ("PATCH", "/herds/calves", {"id": "yearlings"}),
+            ("DELETE", f"/collars/{third}", None),
+            ("POST", "/release", None),
+            ("POST", f"/herds/{HERD_ID}/merge", {"herd_ids": ["yearlings"]}),
+        ]:
+            reply = await ranch.send_request(method, path, body)
+            assert reply.status < 300, reply.text
+            await watcher.wait_until_equal()
+        body = {"ranch_id": other_ranch.id, "herd_id": HERD_ID, "confirm_fence_removal": True}
+        reply = await ranch.server.send_request(
+            "POST", f"/v1/ranches/{ranch.id}/collars/{new}/transfer", body
+        )
+        assert reply.status < 300, reply.text
+        await watcher.wait_until_equal()
+        assert watcher.copy.collars.keys() == {first, second}
+
+
+async def test_a_status_is_pushed_between_sweeps_and_alone(ranch, without_turns, stack):
+    counts = "id", "readiness", "ready_count", "waiting_count", "inside_count", "escaped_count"
+    edit = await ranch.move_herd()
+    watcher = await watch_settled_ranch(stack, ranch)
+    dev_eui = ranch.dev_euis[0]
+    await ranch.acknowledge_edit(edit, [dev_eui])
+    updates = await watcher.wait_until_equal(counts)
+    assert updates[-1].keys() == {"elapsed_s", "time", "collars", "herd_progress"}
+    assert [collar["dev_eui"] for collar in updates[-1]["collars"]] == [dev_eui]
+    for containment in (Containment.CONTAINED, Containment.ESCAPED):
+        await ranch.report_contact(dev_eui, reported_version=edit.version, containment=containment)
+        await watcher.wait_until_equal(counts)
+    assert watcher.copy.herds[HERD_ID]["escaped_count"] == 1
+
+
+async def test_a_receipt_shows_only_after_its_commit_however_late(ranch, without_turns, stack):
+    edit = await ranch.move_herd()
+    watcher = await watch_settled_ranch(stack, ranch)
+    slow, fast, _ = ranch.dev_euis
+    async with ranch.database.write(timeout_s=None) as connection:
+        query = "UPDATE collars SET confirmed_version = $2 WHERE dev_eui = $1"
+        await connection.execute(query, slow, edit.version)
+        async with open_database(ranch.server.database_url) as database, database.write() as other:
+            await other.execute(query, fast, edit.version)
+        while watcher.copy.collars[fast]["status"] != "synced":
+            await watcher.read_update()
+        assert watcher.copy.collars[slow]["status"] == "pending"
+    await watcher.wait_until_equal(["id", "synced_count"])
+
+
+async def test_positions_and_the_onset_of_silence_are_swept(ranch):
+    dev_eui = ranch.dev_euis[0]
+    await ranch.report_contact(dev_eui, age_s=10)
+    async with watch_ranch(ranch) as watcher:
+        await ranch.report_contact(dev_eui, offset_m=(150, 150))
+        assert await watcher.wait_until_equal()
+        ranch.set_time(datetime.now(UTC) + timedelta(seconds=SILENCE_S + 1))
+        await watcher.wait_until_equal()
+        assert watcher.copy.collars[dev_eui]["flags"] == ["silent"]
+
+
+async def test_a_reconnection_gets_only_the_collars_that_it_missed(ranch):
+    async with watch_ranch(ranch) as watcher:
+        assert watcher.first_update["is_reset"]
+    await ranch.report_contact(ranch.dev_euis[1])
+    async with watch_ranch(ranch, watcher.copy) as watcher:
+        assert not watcher.first_update["is_reset"]
+        assert ranch.dev_euis[1] in [collar["dev_eui"] for collar in watcher.first_update["collars"]]
+        assert await watcher.wait_until_equal() == []
+
+
+async def test_a_newcomer_gets_no_status_that_is_older_than_its_request(ranch, monkeypatch):
+    edit = await ranch.move_herd()
+    async with watch_ranch(ranch):
+        monkeypatch.setattr(hub.ViewHub, "_drop_unwatched_views", lambda _: 1 / 0)  # Every tick then fails.
+        await ranch.acknowledge_edit(edit)
+        async with watch_ranch(ranch) as newcomer:
+            assert newcomer.copy.herds[HERD_ID]["readiness"] == "ready"
+
+
+async def test_a_view_is_reloaded_if_the_log_may_have_been_pruned(ranch, without_turns, stack, monkeypatch):
+    edit = await ranch.move_herd()
+    watcher = await watch_settled_ranch(stack, ranch)
+    monkeypatch.setattr(status_log, "RETENTION_S", 0)
+    await ranch.acknowledge_edit(edit)
+    await watcher.wait_until_equal(["id", "readiness"])
+
+
+async def test_pruning_keeps_the_entries_since_its_previous_call(ranch):
+    async def list_logged():
+        rows = await ranch.database.fetch("SELECT dev_eui FROM status_log WHERE ranch_id = $1", ranch.id)
+        return {row["dev_eui"] for row in rows}
+
+    pruner = status_log.StatusLogPruner(ranch.database)
+    await pruner.prune_status_log()
+    await ranch.report_contact(ranch.dev_euis[0])
+    await pruner.prune_status_log()
+    assert await list_logged() == {ranch.dev_euis[0]}
+    async with asyncio.timeout(TIMEOUT_S):  # A transaction of another database can hold the horizon back.
+        while await list_logged():
+            await pruner.prune_status_log()
+
+
+async def test_a_routine_report_is_not_logged(ranch):
+    await ranch.report_contact(ranch.dev_euis[0], age_s=300)
+    async with ranch.database.read() as connection:
+        earlier = await change_feed.fetch_snapshot(connection)
+    await ranch.report_contact(ranch.dev_euis[0], offset_m=(150, 150), battery_percent=79)
+    async with ranch.database.read() as connection:
+        present = await change_feed.fetch_snapshot(connection)
+        assert await status_log.read_entries(connection, earlier, present, [ranch.id]) == []
+
+
+@pytest.mark.parametrize("ending", ["revocation", "sign_out", "role_change"])
+async def test_a_stream_ends_with_its_access_and_shows_nothing_later(server, ranch, ending):
+    phone = await join_by_invitation(server, ranch, "farmer")
+    path = f"/v1/ranches/{ranch.id}"
+    async with watch_ranch(ranch, token=phone["token"]) as watcher, watch_ranch(ranch) as other_watcher:
+        reply = await {
+            "revocation": lambda: server.send_request("DELETE", f"{path}/tokens/{phone['id']}"),
+            "sign_out": lambda: server.send_request("POST", "/v1/identity/sign-out", token=phone["token"]),
+            "role_change": lambda: server.send_request(
+                "PATCH", f"{path}/people/{phone['person_id']}", {"role": "viewer"}
+            ),
+        }[ending]()
+        assert reply.status < 300, reply.text
+        await ranch.move_herd()
+        async with asyncio.timeout(TIMEOUT_S):
+            async for _ in watcher.updates:
+                pass
+        assert watcher.copy.herds[HERD_ID]["current_edit"] is None
+        await other_watcher.wait_until_equal()
+
+
+async def test_a_stream_needs_a_token_of_an_existing_ranch(server, ranch, other_ranch):
+    for token, ranch_id, status in [(other_ranch.token, ranch.id, 403), (ADMIN_TOKEN, "absent", 404)]:
+        async with follow_view(server.url, token, ranch_id, RanchCopy()) as updates:
+            with pytest.raises(ApiError) as caught:
+                await anext(updates)
+        assert caught.value.problem.status == status
+
+
+async def test_the_map_and_the_name_are_announced(ranch):
+    async with watch_ranch(ranch) as watcher:
+        revision = watcher.copy.ranch["map_revision"]
+        await ranch.send_request("PUT", "/paddocks/east", {"name": "East", "geometry": EAST_PADDOCK})
+        await ranch.send_request("PUT", "", {"name": "El Alto"})
+        async with asyncio.timeout(TIMEOUT_S):
+            while watcher.copy.ranch["map_revision"] == revision or watcher.copy.ranch["name"] != "El Alto":
+                await watcher.read_update()
+
+
+async def test_a_stream_ends_instead_of_carrying_too_many_collars(ranch, monkeypatch):
+    monkeypatch.setattr(reads, "MAX_PUSHED_COLLARS", 2)
+    async with watch_ranch(ranch) as watcher:
+        await ranch.move_herd()
+        async with asyncio.timeout(TIMEOUT_S):
+            async for _ in watcher.updates:
+                pass
+    async with watch_ranch(ranch, watcher.copy) as watcher:
+        assert await watcher.wait_until_equal() == []
