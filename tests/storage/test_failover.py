@@ -8,6 +8,7 @@ from cuesta.storage.errors import (
     OutcomeUnknownError,
     StoreUnavailableError,
 )
+from cuesta.storage.escapes.escapes import filter_escaped_collars
 from cuesta.storage.maintenance.upgrade import migrate
 from cuesta.storage.operations.submissions import Submission
 from tests.support.cluster import connect_database
@@ -54,7 +55,7 @@ def build_url(store, indexes):
 
 async def test_unreplicated_commit_is_never_exposed(replicated_store, open_ranch):
     store = replicated_store
-    writer, retrier, editor, reader, loader, claimant, locker = [await open_ranch() for _ in range(7)]
+    writer, retrier, editor, reader, loader, claimant, checker = [await open_ranch() for _ in range(7)]
     submission = Submission("farmer", "key")
     primary_index = await store.database.find_primary()
     # A running Patroni would record that no standby is synchronous.
@@ -77,7 +78,7 @@ async def test_unreplicated_commit_is_never_exposed(replicated_store, open_ranch
         reader.get_collar(COW_1),
         loader.load_changes(),
         claimant.record(),  # This transaction changes no row.
-        locker.database.commit("SELECT FROM installation FOR SHARE"),  # A duplicate receipt only locks a row.
+        filter_escaped_collars(checker.database, [COW_1]),
         return_exceptions=True,
     )
     assert list(map(type, results)) == [

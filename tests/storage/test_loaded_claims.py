@@ -6,8 +6,10 @@ import pytest
 from msgspec import structs
 
 from cuesta.protocol.records import ClaimResult, ReceiptClaim
+from cuesta.protocol.report import Containment
 from cuesta.protocol.tags import ReceiptKind, compute_receipt_tag
 from cuesta.storage.backups.backup import restore_backup, write_backup
+from cuesta.storage.contacts.contacts import write_contacts
 from cuesta.storage.delivery.claims import LoadedAssignment, record_loaded_claims
 from cuesta.storage.operations.collar_rows import lock_collars
 from cuesta.storage.registration.key_changes import KeyConsent
@@ -23,8 +25,10 @@ from tests.support.storage import (
     FENCE_C,
     FLEET_KEY,
     HOUR,
+    START,
     RanchDriver,
     build_claim,
+    build_contact,
 )
 
 SELECT_STATE = """
@@ -46,7 +50,7 @@ async def load_claim(ranch, dev_eui):
 
 
 async def record_loaded(ranch, *claims):
-    return await record_loaded_claims(ranch.database, claims, FLEET_KEY)
+    return (await record_loaded_claims(ranch.database, claims, FLEET_KEY)).recorded_indexes
 
 
 async def set_key(ranch, key):
@@ -68,7 +72,7 @@ async def test_a_valid_claim_and_its_duplicate_are_recorded(ranch, key):
     await ranch.save("cows", FENCE_A)
     claim, loaded = await load_claim(ranch, COW_1)
     forged = structs.replace(claim, tag=bytes(4))
-    assert await record_loaded(ranch, (forged, loaded), (claim, None)) == set()
+    assert await record_loaded(ranch, (forged, loaded)) == set()
     for _ in range(2):
         assert await record_loaded(ranch, (forged, loaded), (claim, loaded), (claim, loaded)) == {1, 2}
     assert (await ranch.get_collar(COW_1)).status == "synced"
@@ -111,6 +115,15 @@ async def test_a_load_from_before_a_restore_verifies_nothing(database, ranch, tm
     await restore_backup(database, tmp_path / "backup", replace=True, fleet_key=FLEET_KEY)
     assert await record_loaded(ranch, claim) == set()
     assert await record_loaded(ranch, await load_claim(ranch, COW_1)) == {0}
+
+
+@pytest.mark.parametrize("claim_count", [0, 1])
+async def test_the_same_round_trip_finds_escapes(database, ranch, claim_count):
+    await ranch.save("cows", FENCE_A)
+    contacts = [build_contact(dev_eui, START, containment=Containment.ESCAPED) for dev_eui in (COW_2, BULL_1)]
+    await write_contacts(database, contacts)
+    claims = [await load_claim(ranch, COW_1)] * claim_count
+    assert await record_loaded_claims(database, claims, FLEET_KEY, COWS) == (set(range(claim_count)), {COW_2})
 
 
 async def test_a_locked_collar_is_skipped(database, ranch):

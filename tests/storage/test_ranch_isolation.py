@@ -43,13 +43,27 @@ async def build_commands(ranch, dev_eui):
     )
 
 
-async def test_locked_ranch_delays_only_its_own_receipts_losses_and_escapes(database, ranch, south):
+async def load_ranch(ranch, dev_eui, has_assignment):
+    loaded = MagicMock(ranch_id=ranch.id, revision=(await ranch.load_changes()).revision)
+    record = await ranch.load_record(dev_eui)
+    loaded.reconciler.find_assignment.return_value = (
+        (record.key, *record.assignments) if has_assignment else None
+    )
+    return loaded
+
+
+@pytest.mark.parametrize("has_assignment", [True, False])
+async def test_locked_ranch_delays_only_its_own_receipts_losses_and_escapes(
+    database, ranch, south, has_assignment
+):
     north_commands, south_commands = await build_commands(ranch, COW_1), await build_commands(south, SPARE)
+    north_ranch = await load_ranch(ranch, COW_1, has_assignment)
+    south_ranch = await load_ranch(south, SPARE, has_assignment)
     receipts = Receipts(database, FLEET_KEY, BackgroundTasks(), MagicMock(), batch_interval_s=0)
     async with lock_collar(ranch, COW_1):
-        delayed = receipts.start_commits(MagicMock(ranch_id=ranch.id, revision=None), north_commands)
+        delayed = receipts.start_commits(north_ranch, north_commands)
         for _ in range(2):
-            commits = receipts.start_commits(MagicMock(ranch_id=south.id, revision=None), south_commands)
+            commits = receipts.start_commits(south_ranch, south_commands)
             assert None not in await asyncio.gather(*commits)
         assert not any(commit.done() for commit in delayed)
     assert None not in await asyncio.gather(*delayed)

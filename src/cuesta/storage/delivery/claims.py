@@ -16,6 +16,8 @@ from cuesta.protocol.records import ClaimResult, ReceiptClaim
 from cuesta.protocol.tags import ReceiptKind, verify_receipt_tag
 from cuesta.storage.collars.keys import resolve_key
 from cuesta.storage.connection.database import Connection, Database
+from cuesta.storage.connection.primary import WRITE_WAL
+from cuesta.storage.escapes.escapes import build_escape_filter, filter_escaped_collars
 from cuesta.storage.operations.collar_rows import lock_collars
 from cuesta.storage.operations.repairs import record_wrong_clocks
 from cuesta.storage.plans.versions import fetch_assignments
@@ -83,7 +85,7 @@ _INSERT_RECEIPTS = f"""
             END
         FROM latest WHERE c.dev_eui = latest.dev_eui
     )
-    SELECT index FROM accepted
+    SELECT ARRAY(SELECT index FROM accepted), {build_escape_filter("$2")}, ({WRITE_WAL})
 """
 
 
@@ -115,17 +117,25 @@ class _Receipt(Struct, frozen=True, gc=False, omit_defaults=True):
     is_key_derived: bool = False
 
 
+class LoadedClaimsResult(NamedTuple):
+    recorded_indexes: set[int]
+    escaped_dev_euis: set[str]
+
+
 async def record_loaded_claims(
-    database: Database, claims: Sequence[tuple[ReceiptClaim, LoadedAssignment | None]], fleet_key: bytes
-) -> set[int]:
+    database: Database,
+    claims: Sequence[tuple[ReceiptClaim, LoadedAssignment]],
+    fleet_key: bytes,
+    possibly_escaped_dev_euis: Sequence[str] = (),
+) -> LoadedClaimsResult:
     """Store, in one round trip, the claims that their loaded keys and assignments verify.
 
-    Return the indexes of those that are durable. The others, including all whose collar has had a change of
-    key, a transfer or a restore since it was loaded, are left to `record_claims`.
+    The others, including all whose collar has had a change of key, a transfer or a restore since it was
+    loaded, are left to `record_claims`. The same round trip does the work of `filter_escaped_collars`.
     """
     receipts = []
     for index, (claim, loaded) in enumerate(claims):
-        if loaded is None or _is_early(claim, loaded.assignment, claim.received_at):
+        if _is_early(claim, loaded.assignment, claim.received_at):
             continue
         if receipt := _verify_claim(index, claim, loaded.assignment, [loaded.key]):
             receipts.append(
@@ -137,8 +147,13 @@ async def record_loaded_claims(
                     is_key_derived=loaded.key == resolve_key(None, fleet_key, claim.dev_eui),
                 )
             )
-    # Each accepted claim has locked a row, so the commit waits for the standby even if it is a duplicate.
-    return {row[0] for row in await database.commit(_INSERT_RECEIPTS, receipts)} if receipts else set()
+    dev_euis = possibly_escaped_dev_euis
+    if not receipts:
+        return LoadedClaimsResult(
+            set(), await filter_escaped_collars(database, dev_euis) if dev_euis else set()
+        )
+    [(indexes, escaped_dev_euis, _)] = await database.commit(_INSERT_RECEIPTS, receipts, dev_euis)
+    return LoadedClaimsResult(set(indexes), set(escaped_dev_euis))
 
 
 async def record_claims(
@@ -152,7 +167,7 @@ async def record_claims(
             for ranch_id, ranch_claims in sorted(early_claims.items())
         ]
         await lock_collars(connection, [receipt.dev_eui for receipt in valid])
-        await connection.execute(_INSERT_RECEIPTS, valid)
+        await connection.execute(_INSERT_RECEIPTS, valid, [])
         for ranch in ranches:
             versions = {claim.dev_eui: claim.version - 1 for claim in early_claims[ranch.ranch_id]}
             await record_wrong_clocks(ranch, versions)

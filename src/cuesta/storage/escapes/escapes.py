@@ -17,6 +17,7 @@ from cuesta.reports.escapes import Escape
 from cuesta.reports.legacy.escape_log import ContainmentLog, InferredEscape
 from cuesta.reports.legacy.placement import get_earliest_time
 from cuesta.storage.connection.database import Connection, Database
+from cuesta.storage.connection.primary import WRITE_WAL
 from cuesta.storage.ranches.event_log import NewEvent
 
 # Two owners of a ranch can write reports of one collar at once.
@@ -182,12 +183,20 @@ async def _apply_reports(
     ]
 
 
+def build_escape_filter(parameter: str) -> str:
+    """Return an SQL array of those DevEUIs of the array `parameter` that have an escape in progress."""
+    return f"""ARRAY(
+        SELECT dev_eui FROM incidents
+        WHERE ended_at = 'Infinity' AND kind = 'escaped' AND dev_eui = ANY ({parameter})
+    )"""
+
+
 async def filter_escaped_collars(database: Database, dev_euis: Sequence[str]) -> set[str]:
     """Return those of `dev_euis` that have an escape in progress. Unlike a poll, this is never stale."""
-    query = """
-        SELECT dev_eui FROM incidents WHERE ended_at = 'Infinity' AND kind = 'escaped' AND dev_eui = ANY ($1)
-    """
-    return {row["dev_eui"] for row in await database.fetch(query, dev_euis, reuses_plans=True)}
+    [(escaped_dev_euis, _)] = await database.commit(
+        f"SELECT {build_escape_filter('$1')}, ({WRITE_WAL})", dev_euis
+    )
+    return set(escaped_dev_euis)
 
 
 async def record_lost_returns(connection: Connection, lost_since: float) -> None:
