@@ -31,9 +31,9 @@ POSTGRESQL_PARAMETERS = {
     "shared_buffers": "1GB",
     # A page is logged whole after each checkpoint. With 1GB, those contacts at once cause the next one.
     "max_wal_size": "4GB",
-    # While another transaction is writing, a commit waits 4 ms, so that both can share the disks' flushes.
-    "commit_delay": "4000",
-    "commit_siblings": "1",
+    # While two other transactions are writing, a commit waits 8 ms, so that all can share the disks' flushes.
+    "commit_delay": "8000",
+    "commit_siblings": "2",
     "default_statistics_target": "20",  # Contacts change so fast that they are analyzed every minute.
     "jit": "off",  # Compilation takes longer than the backend's queries do.
     "random_page_cost": "1.1",  # This cost assumes solid-state storage.

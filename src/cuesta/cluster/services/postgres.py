@@ -21,6 +21,9 @@ INITIALIZATION_SCRIPT = """
 "$2" --single -c exit_on_error=on postgres < ../bootstrap.sql
 """
 
+# Without standbys a flush involves one server instead of three, so a commit waits less long for others.
+_SINGLE_SERVER_PARAMETERS = {"commit_delay": "4000", "commit_siblings": "1"}
+
 
 class DatabaseNode(Service):
     """A service that runs one PostgreSQL server."""
@@ -49,7 +52,11 @@ class StandalonePostgres(DatabaseNode):
         # No process of this service is running, and a damaged lock file would prevent every start.
         (data_directory / "postmaster.pid").unlink(missing_ok=True)
         host, port = self.endpoint.listen_address.split(":")
-        parameters = {**POSTGRESQL_PARAMETERS, **self._context.database_parameters}
+        parameters = {
+            **POSTGRESQL_PARAMETERS,
+            **_SINGLE_SERVER_PARAMETERS,
+            **self._context.database_parameters,
+        }
         parameters |= {"listen_addresses": host, "port": port}
         parameters["shared_buffers"] = "256MB"  # This server is for development, with small fleets.
         options = [f"--{name}={value}" for name, value in parameters.items()]
