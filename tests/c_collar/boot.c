@@ -1,8 +1,6 @@
 /* What a new collar holds, and what survives a reboot and a loss of flash. */
 #include "collar.h"
 
-static const SecureElement NEW_SECURE_ELEMENT = {.pulse_limit = 30, .motionless_limit = 24};
-
 static void clear_ram(void) {
     ram = (Ram){.section_queue = {SECTION_ACTIVE, SECTION_PROGRESS, SECTION_STORED, SECTION_TELEMETRY}};
     ram.fix_error_m = 1;
@@ -13,8 +11,7 @@ static void clear_ram(void) {
 void reset_collar(void) {
     clear_ram();
     memset(&flash, 0, sizeof flash);
-    secure_element = NEW_SECURE_ELEMENT;
-    secure_element.pulse_limit += DEFECT(default_pulse_limit_off_by_one);
+    memset(&secure_element, 0, sizeof secure_element);
 }
 
 void reboot_collar(void) {
@@ -62,5 +59,4 @@ void erase_flash(void) {
     if (DEFECT(erase_loses_escape_count)) secure_element.escape_count = 0;
     if (DEFECT(erase_loses_stimulus_counts)) secure_element.cue_count = secure_element.pulse_count = 0;
     if (DEFECT(erase_loses_public_key)) secure_element.has_public_key = false;
-    if (DEFECT(erase_loses_settings)) secure_element.pulse_limit = NEW_SECURE_ELEMENT.pulse_limit;
 }

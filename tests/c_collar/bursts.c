@@ -2,9 +2,13 @@
 #include "collar.h"
 
 enum { ROUND_MS = 30000, CYCLE_MS = 300000, JITTER_LIMIT_MS = 11500, ROUNDS_PER_SESSION = 4096, IDLE_INTERVAL_S = 300 };
+enum { LOW_PRIORITY_DELAY_MS = 17 };
 
 static int get_burst_slot_length(int spreading_factor) {
     static const int slot_lengths_ms[] = {100, 160, 260, 480, 1020, 1840};
+    static const int compact_lengths_ms[] = {80, 130, 230, 430, 840, 1670};
+    if (flash.membership.is_compact && !DEFECT(compact_group_uses_long_slots))
+        return compact_lengths_ms[MIN(spreading_factor, 12) - 7];
     if (DEFECT(burst_uses_protocol_2_slot_at_sf11) && spreading_factor == 11) return 880;
     return slot_lengths_ms[MIN(spreading_factor, 12) - 7];
 }
@@ -45,6 +49,16 @@ static Burst compute_burst(int64_t round) {
     return burst;
 }
 
+bool is_compact(void) {
+    return flash.membership.is_compact && (ram.has_valid_time || DEFECT(is_compact_without_valid_time));
+}
+
+bool has_low_priority(void) {
+    return is_compact() && ram.group.transfer.held_count && (is_hurrying() || DEFECT(low_priority_needs_no_credit)) &&
+           (!ram.fragment_bitmap || DEFECT(low_priority_in_unicast_transfer)) &&
+           (!is_acknowledging() || DEFECT(low_priority_for_receipt));
+}
+
 /* Find the first burst of this member whose uplink is at `earliest_ms` or later. Return false if it uses no bursts. */
 bool find_next_burst(int64_t earliest_ms, Burst *burst) {
     if (!flash.membership.label || (!ram.has_valid_time && !DEFECT(uses_bursts_without_valid_time))) return false;
@@ -62,6 +76,8 @@ bool find_next_burst(int64_t earliest_ms, Burst *burst) {
     for (;; round++) {
         if ((DEFECT(step_ignores_cycle) ? round : round % 10) % step) continue;
         *burst = compute_burst(round);
-        if (burst->uplink_ms >= earliest_ms + DEFECT(skips_burst_at_earliest_time)) return true;
+        if (burst->uplink_ms >= earliest_ms + DEFECT(skips_burst_at_earliest_time)) break;
     }
+    if (has_low_priority() && !DEFECT(low_priority_has_no_delay)) burst->uplink_ms += LOW_PRIORITY_DELAY_MS;
+    return true;
 }

@@ -49,7 +49,7 @@ enum {
 enum { DOMAIN_MOVE = 1, DOMAIN_ACTIVE, DOMAIN_STORED, DOMAIN_MOVE_LIST, DOMAIN_DUE_NOTICE };
 enum { DOMAIN_COMMAND = 10, DOMAIN_SECRET_MASK, DOMAIN_REPORT, DOMAIN_RECEIPT_MASK };
 enum { DERIVE_NETWORK_KEY = 8, DERIVE_APPLICATION_KEY, DERIVE_MEMBERSHIP_ID };
-enum { COMMAND_MEMBERSHIP = 0x2c, COMMAND_PUBLIC_KEY, COMMAND_COLLAR_KEY, COMMAND_SETTINGS };
+enum { COMMAND_MEMBERSHIP = 0x2c, COMMAND_PUBLIC_KEY, COMMAND_COLLAR_KEY };
 enum { SECTION_ACTIVE, SECTION_PROGRESS, SECTION_STORED, SECTION_TELEMETRY, SECTION_COUNT };
 typedef enum { NO_FENCE, NOT_ENFORCED, CONTAINED, ESCAPED } Containment;
 
@@ -65,7 +65,7 @@ typedef enum {
     FIELD_FIRMWARE,
     FIELD_STIMULI,
     FIELD_COMMAND_COUNTER,
-    FIELD_CONFIGURATION,
+    FIELD_PUBLIC_KEY_ID,
     FIELD_ACTIVE_RECEIPT,
     FIELD_STORED_RECEIPT,
     FIELD_PROGRESS,
@@ -150,13 +150,14 @@ typedef struct {
 typedef struct {
     uint8_t dev_eui[8], key[KEY_BYTES], public_key[PUBLIC_KEY_BYTES];
     bool has_public_key;
-    uint8_t escape_count, pulse_limit, motionless_limit;
+    uint8_t escape_count;
     uint32_t highest_version, epoch, command_counter, cue_count, pulse_count;
 } SecureElement;
 
 typedef struct {
     uint8_t key[KEY_BYTES];
     uint32_t seed, address, frequency_hz;
+    bool is_compact;
     int label; /* A label of 0 means no membership. */
     int phase_ms, slot_spreading_factor, members_per_slot, member_index;
     int window_offset_ms, window_spacing_ms, window_count, frame_spreading_factor, tolerance_ms;
@@ -192,7 +193,7 @@ typedef struct {
     int body_size;
 } Message;
 
-typedef enum { MESSAGE_FAILED, MESSAGE_FINISHED, MESSAGE_ALREADY_HELD, MESSAGE_CHANGED_MEMBERSHIP } MessageResult;
+typedef enum { MESSAGE_FAILED, MESSAGE_FINISHED, MESSAGE_ALREADY_HELD } MessageResult;
 
 typedef struct {
     int message_id, fragment_count, fragment_size, held_count;
@@ -329,8 +330,6 @@ void take_hint(Hint hint);
 void expire_transfer(void);
 
 /* commands.c */
-bool parse_command(const uint8_t *bytes, int size, Command *command);
-bool apply_command(const Command *command);
 bool receive_command(const uint8_t *data, int size);
 
 /* counters.c */
@@ -348,7 +347,7 @@ bool is_motionless(void);
 
 /* membership.c */
 bool parse_membership(const uint8_t *content, Membership *membership);
-bool set_membership(const Membership *membership);
+void set_membership(const Membership *membership);
 void derive_session_key(uint8_t prefix, uint32_t session_period, uint8_t *session_key);
 void derive_membership_id(uint8_t *membership_id);
 MemberSet read_member_set(BitReader *reader);
@@ -356,6 +355,8 @@ bool has_member(const MemberSet *members, int index);
 int count_members_below(const MemberSet *members, int index);
 
 /* bursts.c */
+bool is_compact(void);
+bool has_low_priority(void);
 bool find_next_burst(int64_t earliest_ms, Burst *burst);
 
 /* erasure.c */
@@ -404,11 +405,14 @@ BitWriter encode_whole_report(const WholeReport *content, const Telemetry *telem
 void reset_pending_fields(void);
 void raise_all_counts(void);
 void raise_receipt_counts(void);
+void raise_capabilities_counts(void);
 void update_pending_counts(void);
 bool is_pending(Field field);
+bool is_receipt_new(Field receipt_field, Field version_field);
 void mark_field_sent(Field field);
 
 /* report_choice.c */
+bool is_acknowledging(void);
 BitWriter send_protocol_3_report(int size_limit, const Telemetry *telemetry);
 
 /* timing.c */

@@ -1,7 +1,7 @@
 /* The commands of protocol 3. */
 #include "collar.h"
 
-enum { COMMAND_HEADER_BYTES = 5, TAG_BYTES = 4, MEMBERSHIP_BYTES = PARAMETER_BYTES + KEY_BYTES, SETTINGS_BYTES = 2 };
+enum { COMMAND_HEADER_BYTES = 5, TAG_BYTES = 4, MEMBERSHIP_BYTES = PARAMETER_BYTES + KEY_BYTES };
 
 static bool has_content_size(const Command *command, int expected_size) {
     return command->content_size == expected_size ||
@@ -9,7 +9,7 @@ static bool has_content_size(const Command *command, int expected_size) {
 }
 
 /* Decode an unmasked command without its tag. Return false if its kind, its length or a value is invalid. */
-bool parse_command(const uint8_t *bytes, int size, Command *command) {
+static bool parse_command(const uint8_t *bytes, int size, Command *command) {
     if (size < COMMAND_HEADER_BYTES) return false;
     const uint8_t *content = bytes + COMMAND_HEADER_BYTES;
     *command = (Command){bytes[0], load_uint32(bytes + 1), content, size - COMMAND_HEADER_BYTES, {{0}}};
@@ -23,9 +23,6 @@ bool parse_command(const uint8_t *bytes, int size, Command *command) {
         return has_content_size(command, PUBLIC_KEY_BYTES);
     case COMMAND_COLLAR_KEY:
         return has_content_size(command, KEY_BYTES);
-    case COMMAND_SETTINGS:
-        return has_content_size(command, SETTINGS_BYTES) && (content[0] || DEFECT(accepts_pulse_limit_zero)) &&
-               (content[1] || DEFECT(accepts_motionless_limit_zero));
     }
     return false;
 }
@@ -34,7 +31,6 @@ static bool is_fresh(const Command *command) {
     if (command->kind == COMMAND_COLLAR_KEY && !DEFECT(collar_key_needs_higher_counter)) return true;
     if (command->kind == COMMAND_MEMBERSHIP && DEFECT(accepts_replayed_membership)) return true;
     if (command->kind == COMMAND_PUBLIC_KEY && DEFECT(accepts_replayed_public_key)) return true;
-    if (command->kind == COMMAND_SETTINGS && DEFECT(accepts_replayed_settings)) return true;
     if (DEFECT(compares_command_counter_as_signed))
         return (int32_t)command->counter > (int32_t)secure_element.command_counter;
     if (DEFECT(command_counter_wraps)) return (int32_t)(command->counter - secure_element.command_counter) > 0;
@@ -43,7 +39,7 @@ static bool is_fresh(const Command *command) {
 }
 
 /* Apply an authenticated `command`. Return false, and change nothing, if its counter is too low. */
-bool apply_command(const Command *command) {
+static bool apply_command(const Command *command) {
     if (!is_fresh(command)) return false;
     if (command->counter > secure_element.command_counter || !DEFECT(collar_key_keeps_higher_counter))
         secure_element.command_counter = command->counter;
@@ -62,11 +58,6 @@ bool apply_command(const Command *command) {
         if (!DEFECT(collar_key_keeps_sequence)) ram.sequence = 0;
         if (DEFECT(collar_key_clears_escape_count)) secure_element.escape_count = 0;
         if (DEFECT(collar_key_clears_highest_version)) secure_element.highest_version = 0;
-        break;
-    case COMMAND_SETTINGS:
-        secure_element.pulse_limit = command->content[0];
-        secure_element.motionless_limit = command->content[1];
-        if (DEFECT(settings_end_pulse_period)) flash.period_pulse_count = 0;
     }
     return true;
 }
@@ -77,10 +68,8 @@ static bool skips_tag(const Command *command) {
         return command->content_size ? DEFECT(skips_membership_tag) : DEFECT(skips_tag_of_command_to_leave);
     case COMMAND_PUBLIC_KEY:
         return DEFECT(skips_public_key_tag);
-    case COMMAND_COLLAR_KEY:
-        return DEFECT(skips_collar_key_tag);
     }
-    return DEFECT(skips_settings_tag);
+    return DEFECT(skips_collar_key_tag);
 }
 
 /* Unmask, verify and apply the `data` of a unicast fragment. Return whether the command was applied. */

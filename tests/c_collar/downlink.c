@@ -139,7 +139,7 @@ void receive_downlink(const uint8_t *payload, int size) {
     bool can_be_command = !fragment.transfer.version || DEFECT(accepts_command_of_any_version);
     if (DEFECT(command_needs_single_fragment) && fragment.transfer.fragment_count > 1) can_be_command = false;
     if (capabilities.is_protocol_3 && can_be_command) {
-        bool has_command_kind = fragment.data[0] >= COMMAND_MEMBERSHIP && fragment.data[0] <= COMMAND_SETTINGS;
+        bool has_command_kind = fragment.data[0] >= COMMAND_MEMBERSHIP && fragment.data[0] <= COMMAND_COLLAR_KEY;
         if (has_command_kind && receive_command(fragment.data, fragment.size)) {
             if (DEFECT(takes_hint_of_command)) take_hint(fragment.hint);
             if (DEFECT(acknowledges_command)) start_acknowledging();
@@ -147,7 +147,10 @@ void receive_downlink(const uint8_t *payload, int size) {
             return;
         }
         bool is_silent = has_command_kind ? DEFECT(refused_command_requests_no_state) : DEFECT(ignores_state_request);
-        if (!fragment.transfer.version && !is_silent) raise_all_counts();
+        bool is_capabilities_request = fragment.data[0] == 1 && !DEFECT(capabilities_request_asks_for_all) &&
+                                       (fragment.size == 1 || DEFECT(capabilities_request_has_any_size));
+        if (!fragment.transfer.version && !is_silent)
+            (is_capabilities_request ? raise_capabilities_counts : raise_all_counts)();
         if (!fragment.transfer.version && has_command_kind && !DEFECT(refused_command_reaches_rule_2)) return;
     }
     if (DEFECT(unicast_sets_heard) && flash.membership.label) ram.group.is_heard = true;

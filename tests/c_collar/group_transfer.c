@@ -55,8 +55,6 @@ static void complete_group_transfer(void) {
         ram.group.transfer.failure_report_count = FAILURE_REPORT_COUNT + DEFECT(reports_group_failure_three_times);
     if (result == MESSAGE_FINISHED || result == MESSAGE_ALREADY_HELD) set_finished_id(transfer.message_id);
     if (result == MESSAGE_FAILED && DEFECT(failed_message_sets_finished_id)) set_finished_id(transfer.message_id);
-    if (result == MESSAGE_CHANGED_MEMBERSHIP && DEFECT(finished_id_enters_new_group))
-        set_finished_id(transfer.message_id);
     if (result == MESSAGE_ALREADY_HELD && !DEFECT(old_message_repeats_no_receipt)) repeat_receipt(ram.group.hint);
 }
 

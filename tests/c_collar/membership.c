@@ -4,7 +4,8 @@
 /* Decode the parameters and the group key in `content`. Return false if a parameter is out of range. */
 bool parse_membership(const uint8_t *content, Membership *membership) {
     BitReader reader = {.bytes = content, .bit_count = 8 * PARAMETER_BYTES};
-    membership->seed = read_bits(&reader, 21);
+    membership->is_compact = read_bits(&reader, 1);
+    membership->seed = read_bits(&reader, 20);
     membership->phase_ms = read_bits(&reader, 12) * 100;
     membership->slot_spreading_factor = read_bits(&reader, 3) + 7;
     membership->members_per_slot = read_bits(&reader, 3) + 1;
@@ -26,19 +27,18 @@ bool parse_membership(const uint8_t *content, Membership *membership) {
            (membership->label || DEFECT(accepts_label_zero));
 }
 
-/* Take `membership`, which is all zeros for none. Return whether it differs from the present one. */
-bool set_membership(const Membership *membership) {
+/* Take `membership`, which is all zeros for none. */
+void set_membership(const Membership *membership) {
     bool has_changed = memcmp(membership, &flash.membership, sizeof *membership);
     if (DEFECT(compares_memberships_by_label)) has_changed = membership->label != flash.membership.label;
     if (DEFECT(compares_memberships_by_key)) has_changed = memcmp(membership->key, flash.membership.key, KEY_BYTES);
     flash.membership = *membership;
-    if (!has_changed && !DEFECT(repeated_membership_resets_state)) return false;
+    if (!has_changed && !DEFECT(repeated_membership_resets_state)) return;
     if (!DEFECT(new_membership_keeps_heard)) ram.group.is_heard = false;
     if (!DEFECT(new_membership_keeps_group_transfer)) ram.group.transfer = (GroupTransfer){0};
     if (!DEFECT(new_membership_keeps_finished_id)) ram.group.has_finished_id = false;
     if (DEFECT(new_membership_discards_unicast_transfer)) ram.fragment_bitmap = 0;
     if (DEFECT(new_membership_restores_credit)) ram.group.credit = MAX_CREDIT;
-    return true;
 }
 
 void derive_session_key(uint8_t prefix, uint32_t session_period, uint8_t *session_key) {

@@ -3,7 +3,7 @@
 
 #define SIGNATURE_CONTEXT "cuesta group"
 
-enum { CONTENT_FENCE_BODY = 1, CONTENT_MOVE_LIST, CONTENT_DUE_MOVE_LIST, CONTENT_COMMAND };
+enum { CONTENT_FENCE_BODY = 1, CONTENT_MOVE_LIST, CONTENT_DUE_MOVE_LIST };
 enum { CONTEXT_BYTES = sizeof SIGNATURE_CONTEXT - 1, MOVE_HEADER_BYTES = 10 };
 enum { CONTENT_OFFSET = CONTEXT_BYTES + KEY_BYTES + sizeof(MemberSet) };
 
@@ -63,35 +63,6 @@ static bool verify_member_tag(const Message *message, const uint8_t *tags, const
            DEFECT(skips_member_tag);
 }
 
-static MessageResult process_command(const Message *message, const uint8_t *signature) {
-    signed_data[CONTENT_OFFSET] = CONTENT_COMMAND;
-    memcpy(signed_data + CONTENT_OFFSET + 1, message->body, message->body_size);
-    Command command;
-    if (!parse_command(message->body, message->body_size, &command)) return MESSAGE_FAILED;
-    if (command.kind == COMMAND_PUBLIC_KEY && !DEFECT(accepts_public_key_in_message)) return MESSAGE_FAILED;
-    if (command.kind == COMMAND_COLLAR_KEY && !DEFECT(accepts_collar_key_in_message)) return MESSAGE_FAILED;
-    if (message->has_tags && !DEFECT(accepts_command_with_tags)) return MESSAGE_FAILED;
-    bool skips_signature =
-        command.kind == COMMAND_SETTINGS ? DEFECT(skips_settings_signature) : DEFECT(skips_membership_signature);
-    if (!message->has_tags && !skips_signature && !verify_content(message, signature, 1 + message->body_size))
-        return MESSAGE_FAILED;
-
-    const Membership previous = flash.membership;
-    Membership *membership = &command.membership;
-    if (membership->label) {
-        if (memcmp(membership->key, previous.key, KEY_BYTES) || DEFECT(same_group_key_renumbers_members))
-            membership->member_index += DEFECT(new_index_adds_old_index)
-                                            ? previous.member_index
-                                            : count_members_below(&message->members, previous.member_index);
-        else membership->member_index = previous.member_index;
-        if (DEFECT(new_index_wraps)) membership->member_index %= MAX_MEMBERS;
-        if (membership->member_index >= MAX_MEMBERS - DEFECT(rejects_new_index_127)) return MESSAGE_FAILED;
-    }
-    if (DEFECT(accepts_replayed_group_command)) secure_element.command_counter = 0;
-    if (!apply_command(&command) && DEFECT(replayed_group_command_fails)) return MESSAGE_FAILED;
-    return memcmp(&previous, &flash.membership, sizeof previous) ? MESSAGE_CHANGED_MEMBERSHIP : MESSAGE_FINISHED;
-}
-
 static MessageResult process_body(const Message *message, const uint8_t *authenticator) {
     static Body body;
     uint32_t version = message->transfer.version;
@@ -130,8 +101,7 @@ MessageResult process_message(const uint8_t *bytes, int size) {
     if (end > size && !DEFECT(accepts_truncated_message)) return MESSAGE_FAILED;
     if (DEFECT(rejects_message_padding) && end < size) return MESSAGE_FAILED;
 
-    bool skips_members = message.transfer.version ? DEFECT(skips_members_of_body) : DEFECT(skips_members_of_command);
-    if (!has_member(&message.members, flash.membership.member_index) && !skips_members)
+    if (!has_member(&message.members, flash.membership.member_index) && !DEFECT(skips_members_of_body))
         return DEFECT(message_for_others_fails) ? MESSAGE_FAILED : MESSAGE_FINISHED;
-    return (message.transfer.version ? process_body : process_command)(&message, bytes + reader.offset / 8);
+    return process_body(&message, bytes + reader.offset / 8);
 }

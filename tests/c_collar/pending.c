@@ -1,12 +1,13 @@
 /* The pending counts and the queue of protocol 3 report fields. */
 #include "collar.h"
 
-enum { CHANGE_COUNT = 3, RECEIPT_COUNT = 6, REFRESH_INTERVAL_S = 3600, PULSE_COUNT_MASK = (1 << 14) - 1 };
+enum { CHANGE_COUNT = 3, RECEIPT_COUNT = 6, CAPABILITIES_COUNT = 6 };
+enum { REFRESH_INTERVAL_S = 3600, PULSE_COUNT_MASK = (1 << 14) - 1 };
 
 static const Field BOOT_QUEUE[QUEUE_LENGTH] = {
     FIELD_EPOCH,           FIELD_CAPABILITIES,   FIELD_ENFORCEMENT,    FIELD_AREA,
     FIELD_CONDITION,       FIELD_STORED_VERSION, FIELD_FIRMWARE,       FIELD_STIMULI,
-    FIELD_COMMAND_COUNTER, FIELD_CONFIGURATION,  FIELD_ACTIVE_RECEIPT, FIELD_STORED_RECEIPT,
+    FIELD_COMMAND_COUNTER, FIELD_PUBLIC_KEY_ID,  FIELD_ACTIVE_RECEIPT, FIELD_STORED_RECEIPT,
 };
 
 static void raise_count(Field field, int minimum) {
@@ -20,6 +21,19 @@ void raise_all_counts(void) {
 void raise_receipt_counts(void) {
     raise_count(FIELD_ACTIVE_RECEIPT, RECEIPT_COUNT - DEFECT(receipt_count_off_by_one));
     raise_count(FIELD_STORED_RECEIPT, RECEIPT_COUNT);
+}
+
+void raise_capabilities_counts(void) {
+    raise_count(FIELD_CAPABILITIES, CAPABILITIES_COUNT - DEFECT(capabilities_count_off_by_one));
+    raise_count(FIELD_ENFORCEMENT, CHANGE_COUNT);
+    raise_count(FIELD_CONDITION, CHANGE_COUNT);
+    raise_count(FIELD_STORED_VERSION, CHANGE_COUNT);
+    raise_count(FIELD_AREA, DEFECT(capabilities_request_omits_area) ? 0 : CHANGE_COUNT);
+}
+
+bool is_receipt_new(Field receipt_field, Field version_field) {
+    return ram.pending.counts[receipt_field] > 3 + DEFECT(repeats_new_receipt_once) &&
+           (is_pending(version_field) || DEFECT(repeats_known_receipt));
 }
 
 void reset_pending_fields(void) {
@@ -56,7 +70,7 @@ static bool has_changed(Field field) {
 
 static void refresh_fields(void) {
     static const Field rotation[] = {FIELD_CONDITION, FIELD_STORED_VERSION, FIELD_AREA,            FIELD_CAPABILITIES,
-                                     FIELD_FIRMWARE,  FIELD_STIMULI,        FIELD_COMMAND_COUNTER, FIELD_CONFIGURATION};
+                                     FIELD_FIRMWARE,  FIELD_STIMULI,        FIELD_COMMAND_COUNTER, FIELD_PUBLIC_KEY_ID};
     PendingFields *pending = &ram.pending;
     pending->last_refresh_at =
         DEFECT(refresh_keeps_fixed_schedule) ? pending->last_refresh_at + REFRESH_INTERVAL_S : ram.timer;
@@ -65,7 +79,7 @@ static void refresh_fields(void) {
     raise_count(FIELD_ACTIVE_RECEIPT, 1);
     raise_count(FIELD_STORED_RECEIPT, !DEFECT(refresh_omits_stored_receipt));
     raise_count(rotation[pending->refresh_index], 1);
-    int rotation_length = sizeof rotation / sizeof *rotation - DEFECT(refresh_omits_configuration);
+    int rotation_length = sizeof rotation / sizeof *rotation - DEFECT(refresh_omits_public_key_id);
     pending->refresh_index = (pending->refresh_index + 1) % rotation_length;
     if (secure_element.cue_count != pending->refreshed_cue_count && !DEFECT(refresh_ignores_cues))
         raise_count(FIELD_STIMULI, 1);

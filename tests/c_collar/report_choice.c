@@ -1,9 +1,9 @@
 /* The choice of a protocol 3 report. */
 #include "collar.h"
 
-enum { MIN_WHOLE_REPORT_LIMIT = 40, UNTAGGED_TIMEOUT_S = 600, WHOLE_REPORT = FIELD_COUNT };
+enum { MIN_WHOLE_REPORT_LIMIT = 40, WIDE_BRIEF_BYTES = 13, UNTAGGED_TIMEOUT_S = 600, WHOLE_REPORT = FIELD_COUNT };
 
-static bool is_acknowledging(void) {
+bool is_acknowledging(void) {
     bool is_repeating = ram.group.repeat_counter && (ram.group.credit || DEFECT(repeats_receipt_without_credit));
     return ram.acknowledgement_counter || (is_repeating && !DEFECT(repeat_counter_sends_no_receipt));
 }
@@ -23,6 +23,12 @@ static bool allows_brief(const Telemetry *telemetry) {
     return find_offset(telemetry, &offset) && (!has_group_progress() || DEFECT(brief_hides_group_progress));
 }
 
+static bool allows_wide_brief(const Telemetry *telemetry) {
+    return (!has_group_progress() || DEFECT(wide_brief_hides_group_progress)) && telemetry->position &&
+           (telemetry->containment != ESCAPED || DEFECT(sends_wide_brief_during_escape)) &&
+           (!is_pending(FIELD_AREA) || DEFECT(sends_wide_brief_with_pending_area));
+}
+
 /* Return the field to send within a size limit of at least MIN_WHOLE_REPORT_LIMIT, or WHOLE_REPORT. */
 static int choose_large_report(const Telemetry *telemetry) {
     bool has_escaped = telemetry->containment == ESCAPED;
@@ -31,14 +37,10 @@ static int choose_large_report(const Telemetry *telemetry) {
         (!has_escaped || DEFECT(group_progress_hides_escape)))
         return FIELD_GROUP_PROGRESS;
     if (allows_brief(telemetry)) return FIELD_BRIEF;
-    if ((!has_group_progress() || DEFECT(wide_brief_hides_group_progress)) && telemetry->position &&
-        (!has_escaped || DEFECT(sends_wide_brief_during_escape)) &&
-        (!is_pending(FIELD_AREA) || DEFECT(sends_wide_brief_with_pending_area)))
-        return FIELD_WIDE_BRIEF;
-    return WHOLE_REPORT;
+    return allows_wide_brief(telemetry) ? FIELD_WIDE_BRIEF : WHOLE_REPORT;
 }
 
-static Field choose_small_report(const Telemetry *telemetry, bool may_use_queue) {
+static Field choose_small_report(int size_limit, const Telemetry *telemetry, bool may_use_queue) {
     ReportHistory *history = &ram.history;
     bool is_outranked = (DEFECT(unicast_progress_hides_escape) && ram.fragment_bitmap) ||
                         (DEFECT(receipt_hides_escape) && is_acknowledging());
@@ -53,16 +55,21 @@ static Field choose_small_report(const Telemetry *telemetry, bool may_use_queue)
     if (has_group_progress() && (is_hurrying() || DEFECT(small_group_progress_needs_no_credit)) &&
         (is_progress_idle() || DEFECT(small_group_progress_hides_failure)))
         return FIELD_GROUP_PROGRESS;
+    if (is_receipt_new(FIELD_ACTIVE_RECEIPT, FIELD_ENFORCEMENT)) return FIELD_ACTIVE_RECEIPT;
+    if (is_receipt_new(FIELD_STORED_RECEIPT, FIELD_STORED_VERSION) && !DEFECT(repeats_only_new_active_receipt))
+        return FIELD_STORED_RECEIPT;
 
     for (int i = 0; i < QUEUE_LENGTH && (may_use_queue || DEFECT(sends_consecutive_pending_fields)); i++) {
         history->was_from_queue = is_pending(ram.pending.queue[i]);
         if (history->was_from_queue) return ram.pending.queue[i];
     }
-    if (is_progress_idle() && allows_brief(telemetry) &&
-        (!is_pending(FIELD_ENFORCEMENT) || DEFECT(brief_ignores_pending_enforcement)) &&
+    if (is_progress_idle() && (!is_pending(FIELD_ENFORCEMENT) || DEFECT(brief_ignores_pending_enforcement)) &&
         (!is_pending(FIELD_CONDITION) || DEFECT(brief_ignores_pending_condition)) &&
-        (!is_pending(FIELD_STORED_VERSION) || DEFECT(brief_ignores_pending_stored_version)))
-        return FIELD_BRIEF;
+        (!is_pending(FIELD_STORED_VERSION) || DEFECT(brief_ignores_pending_stored_version))) {
+        if (allows_brief(telemetry)) return FIELD_BRIEF;
+        int min_size = WIDE_BRIEF_BYTES + DEFECT(wide_brief_needs_14_bytes) - DEFECT(wide_brief_needs_12_bytes);
+        if (size_limit >= min_size && allows_wide_brief(telemetry)) return FIELD_WIDE_BRIEF;
+    }
     history->was_enforcement_fallback = !(telemetry->position && history->was_enforcement_fallback);
     return history->was_enforcement_fallback ? FIELD_ENFORCEMENT : FIELD_POSITION;
 }
@@ -80,7 +87,7 @@ static WholeReport choose_whole_content(int size_limit, const Telemetry *telemet
                         (flash.active.version || flash.stored_count),
         .is_relative = find_offset(telemetry, &offset) && (!is_pending(FIELD_EPOCH) || DEFECT(epoch_allows_offset)),
     };
-    for (Field field = FIELD_EPOCH; field <= FIELD_CONFIGURATION; field++) {
+    for (Field field = FIELD_EPOCH; field <= FIELD_PUBLIC_KEY_ID; field++) {
         content.details |= is_pending(field) << field;
         if (!fits_size_limit(&content, size_limit, telemetry) && !DEFECT(details_exceed_size_limit))
             content.details &= ~(1u << field);
@@ -105,7 +112,7 @@ static BitWriter send_whole_report(int size_limit, const Telemetry *telemetry) {
         mark_field_sent(FIELD_STORED_RECEIPT);
     }
     if (telemetry->position && (!content.is_relative || DEFECT(offset_counts_as_area))) mark_field_sent(FIELD_AREA);
-    for (Field field = FIELD_EPOCH; field <= FIELD_CONFIGURATION; field++)
+    for (Field field = FIELD_EPOCH; field <= FIELD_PUBLIC_KEY_ID; field++)
         if (content.details >> field & 1) mark_field_sent(field);
     return report;
 }
@@ -117,8 +124,13 @@ BitWriter send_protocol_3_report(int size_limit, const Telemetry *telemetry) {
     bool may_use_queue = !history->was_from_queue;
     history->was_from_queue = false;
     int minimum = MIN_WHOLE_REPORT_LIMIT + DEFECT(whole_report_needs_41_bytes) - DEFECT(whole_report_needs_39_bytes);
-    int choice =
-        size_limit >= minimum ? choose_large_report(telemetry) : (int)choose_small_report(telemetry, may_use_queue);
+    if (is_compact() && (telemetry->containment != ESCAPED || DEFECT(escape_is_compact))) {
+        if (!DEFECT(compact_group_has_no_size_limit)) size_limit = MIN(size_limit, WIDE_BRIEF_BYTES);
+        bool can_lower_power = capabilities.has_timed_hints || DEFECT(lowers_power_without_capability);
+        if (can_lower_power && !DEFECT(low_priority_has_full_power)) ram.last_report_had_low_power |= has_low_priority();
+    }
+    int choice = size_limit >= minimum ? choose_large_report(telemetry)
+                                       : (int)choose_small_report(size_limit, telemetry, may_use_queue);
     BitWriter report =
         choice == WHOLE_REPORT ? send_whole_report(size_limit, telemetry) : encode_field_report(choice, telemetry);
     if (choice != WHOLE_REPORT) mark_field_sent(choice);

@@ -16,7 +16,6 @@ static uint32_t get_condition(void) {
 uint64_t get_field_value(Field field) {
     const SecureElement *state = &secure_element;
     Point point = {ram.last_valid_position.x + LONGITUDE_LIMIT, ram.last_valid_position.y + LATITUDE_LIMIT};
-    uint32_t key_prefix = state->has_public_key ? load_uint32(state->public_key) & 0xffff0000 : 0;
     switch (field) {
     case FIELD_ENFORCEMENT: return (uint64_t)state->escape_count << 28 | flash.active.version;
     case FIELD_CONDITION: return get_condition();
@@ -28,7 +27,7 @@ uint64_t get_field_value(Field field) {
     case FIELD_FIRMWARE: return FIRMWARE_MAJOR_VERSION << 16;
     case FIELD_STIMULI: return state->cue_count << 14 | state->pulse_count;
     case FIELD_COMMAND_COUNTER: return state->command_counter;
-    case FIELD_CONFIGURATION: return key_prefix | state->pulse_limit << 8 | state->motionless_limit;
+    case FIELD_PUBLIC_KEY_ID: return state->has_public_key ? load_uint32(state->public_key) >> 16 : 0;
     default: return 0;
     }
 }
@@ -46,7 +45,7 @@ static void write_field(BitWriter *writer, Field field, const Telemetry *telemet
     static const int value_bit_counts[FIELD_COUNT] = {
         [FIELD_CONDITION] = 13, [FIELD_STORED_VERSION] = 28,  [FIELD_POSITION] = 32,      [FIELD_AREA] = 25,
         [FIELD_EPOCH] = 16,     [FIELD_CAPABILITIES] = 24,    [FIELD_FIRMWARE] = 24,      [FIELD_STIMULI] = 32,
-        [FIELD_COMMAND_COUNTER] = 32, [FIELD_CONFIGURATION] = 32,
+        [FIELD_COMMAND_COUNTER] = 32, [FIELD_PUBLIC_KEY_ID] = 16,
     };
     Point offset;
     write_bits(writer, get_field_value(field), value_bit_counts[field]);
@@ -130,9 +129,9 @@ BitWriter encode_whole_report(const WholeReport *content, const Telemetry *telem
     if (has_group_progress()) write_group_progress(&writer);
     write_position(&writer, content->is_relative, telemetry);
     write_bits(&writer, content->details != 0, 1);
-    for (Field field = FIELD_EPOCH; content->details && field <= FIELD_CONFIGURATION; field++)
+    for (Field field = FIELD_EPOCH; content->details && field <= FIELD_PUBLIC_KEY_ID; field++)
         write_bits(&writer, content->details >> field, 1);
-    for (Field field = FIELD_EPOCH; field <= FIELD_CONFIGURATION; field++)
+    for (Field field = FIELD_EPOCH; field <= FIELD_PUBLIC_KEY_ID; field++)
         if (content->details >> field & 1) write_field(&writer, field, telemetry);
     append_tag(&writer, NULL);
     return writer;

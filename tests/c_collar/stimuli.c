@@ -1,11 +1,11 @@
 /* Stimulus counts, the pulse limit and the motionless flag of protocol 3. */
 #include "collar.h"
 
-enum { PULSE_PERIOD_S = 86400, MOTIONLESS_UNIT_S = 600, CUE_COUNT_LIMIT = 1 << 18, PULSE_COUNT_LIMIT = 1 << 14 };
+enum { PULSE_PERIOD_S = 86400, PULSE_LIMIT = 30, MOTIONLESS_LIMIT_S = 14400 };
+enum { CUE_COUNT_LIMIT = 1 << 18, PULSE_COUNT_LIMIT = 1 << 14 };
 
 bool is_pulse_limit_reached(void) {
-    if (DEFECT(pulse_limit_needs_equality)) return flash.period_pulse_count == secure_element.pulse_limit;
-    return flash.period_pulse_count >= secure_element.pulse_limit + DEFECT(pulse_limit_off_by_one);
+    return flash.period_pulse_count >= PULSE_LIMIT + DEFECT(pulse_limit_off_by_one);
 }
 
 /* Give and count a pulse or a cue. Return false if the pulse limit withholds it. */
@@ -37,6 +37,5 @@ void set_motion(bool is_still) {
 }
 
 bool is_motionless(void) {
-    int limit_s = MOTIONLESS_UNIT_S * (DEFECT(ignores_motionless_setting) ? 24 : secure_element.motionless_limit);
-    return ram.is_still && ram.timer - ram.still_since >= limit_s + DEFECT(motionless_limit_off_by_one);
+    return ram.is_still && ram.timer - ram.still_since >= MOTIONLESS_LIMIT_S + DEFECT(motionless_limit_off_by_one);
 }

@@ -94,7 +94,14 @@ def test_protocol_3_reports_give_the_result_of_the_reference_decoder(decode_upli
         formats.add(report.format)
         data = result["data"]
         assert data["kind"] == report.format.name.lower()
-        for name in ("counter", "status_digest", "escape_count", "battery_percent", "command_counter"):
+        for name in (
+            "counter",
+            "status_digest",
+            "escape_count",
+            "battery_percent",
+            "command_counter",
+            "public_key_id",
+        ):
             assert data.get(name) == getattr(report, name)
         for name in ("stimuli", "group_progress"):
             assert data.get(name) == ((value := getattr(report, name)) and structs.asdict(value))

@@ -7,8 +7,10 @@ from cuesta.protocol.capabilities import PROTOCOL_3_CAPABILITIES, REFERENCE_CAPA
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.report import decode_report, encode_report
 from cuesta.protocol.shared_key_groups import build_leave_payload
+from tests.support.protocol_3_vectors import generate_vectors
 from tests.support.vectors import (
     CORRECTION_VECTORS,
+    PROTOCOL_3_VECTORS,
     VECTORS_BY_PROTOCOL,
     assert_collar_follows_protocol_3_vectors,
     assert_collar_follows_vectors,
@@ -36,6 +38,10 @@ def test_command_to_leave_a_shared_key_group_is_that_of_released_firmware():
     assert (
         build_leave_payload(bytes.fromhex(vectors["key"]), vectors["dev_eui"]).hex() == "0000000034936e00c7"
     )
+
+
+def test_generator_reproduces_the_protocol_3_vectors():
+    assert generate_vectors() == PROTOCOL_3_VECTORS
 
 
 def test_protocol_3_collar_follows_the_vectors():

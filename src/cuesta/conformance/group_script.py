@@ -20,7 +20,7 @@ from cuesta.protocol.v3.membership import (
 )
 
 
-def draw_membership(script: Script, member_index: int | None = None) -> Membership:
+def draw_membership(script: Script, member_index: int | None = None, is_compact: bool = False) -> Membership:
     random = script.random
     schedule = BurstSchedule(
         seed=random.getrandbits(SEED_BITS),
@@ -30,6 +30,7 @@ def draw_membership(script: Script, member_index: int | None = None) -> Membersh
         window_offset_ms=random.randrange(256) * TIME_UNIT_MS,
         window_spacing_ms=random.randrange(64) * TIME_UNIT_MS,
         window_count=random.randint(1, 4),
+        is_compact=is_compact,
     )
     group = Group(
         label=random.randint(1, 127),
@@ -57,9 +58,9 @@ def send_membership(script: Script, membership: Membership | None) -> None:
 class Member:
     """Makes the collar of `script` a member of a new group."""
 
-    def __init__(self, script: Script, member_index: int = 5) -> None:
+    def __init__(self, script: Script, member_index: int = 5, is_compact: bool = False) -> None:
         self._script = script
-        self.membership = draw_membership(script, member_index)
+        self.membership = draw_membership(script, member_index, is_compact)
         self.group = self.membership.group
         self.bit = 1 << member_index
         send_membership(script, self.membership)

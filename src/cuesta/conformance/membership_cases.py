@@ -1,5 +1,7 @@
 """Test cases for memberships and bursts. A case's docstring is the rule that a failure reports."""
 
+from itertools import product
+
 from msgspec import structs
 
 from cuesta.conformance.command_cases import SETTLING_REPORT_COUNT
@@ -11,11 +13,13 @@ from cuesta.conformance.group_script import (
     send_membership,
 )
 from cuesta.conformance.script import CENTER, Script
+from cuesta.protocol.fence import add_points
 from cuesta.protocol.fragment import HINT_INTERVALS_S, PollHint, plan_due_notice
 from cuesta.protocol.tags import KEY_BYTES
-from cuesta.protocol.v3.bursts import CYCLE_MS, ROUND_MS
+from cuesta.protocol.v3.bursts import BURST_SLOT_DURATIONS_MS, CYCLE_MS, ROUND_MS
 from cuesta.protocol.v3.commands import SetMembership
-from cuesta.protocol.v3.group_frames import TEST_FRAME_PAYLOAD
+from cuesta.protocol.v3.group_frames import TEST_FRAME_PAYLOAD, build_prompt_payload
+from cuesta.protocol.v3.group_receiver import MAX_CREDIT
 from cuesta.protocol.v3.membership import MAX_MEMBER_COUNT, SESSION_PERIOD_ROUNDS, TIME_UNIT_MS, Membership
 
 
@@ -58,7 +62,7 @@ def check_membership_during_transfers(script: Script) -> None:
     other_membership = Membership(structs.replace(member.group, key=bytes(KEY_BYTES)), 5)
     finished = member.send_message(member.sign_plan(script.plan_fence()))
     script.send_payloads(script.list_payloads(script.plan_fence())[:1])
-    for membership in (member.membership, other_membership):
+    for membership in (member.membership, other_membership, Membership(other_membership.group, 6)):
         member.send_frames([divide(member.sign_plan(script.plan_fence())).build_payload(0)])
         send_membership(script, membership)
         member.send_frames([finished.build_payload(0)])
@@ -106,6 +110,50 @@ def check_longest_burst(script: Script) -> None:
         script.run_command(f"burst {1000 * script.now + delay_ms}")
 
 
+def check_slot_lengths(script: Script) -> None:
+    """A slot's length depends on its spreading factor, and on whether the group is compact."""
+    for spreading_factor, is_compact in product(BURST_SLOT_DURATIONS_MS, (False, True)):
+        group = draw_membership(script, is_compact=is_compact).group
+        schedule = structs.replace(group.schedule, slot_spreading_factor=spreading_factor)
+        send_membership(script, Membership(structs.replace(group, schedule=schedule), 9))
+
+
+def check_compact_reports(script: Script) -> None:
+    """A compact group's member sends at most 13 bytes, unless it has escaped or has no valid time."""
+    Member(script, is_compact=True)
+    script.check_reports(80)
+    script.send_fence(script.draw_fence())
+    for position in (CENTER, add_points(CENTER, (5000, 0)), CENTER):
+        script.check_reports(8, position)
+    script.has_valid_time = False
+    script.check_reports(2)
+
+
+def check_low_priority(script: Script) -> None:
+    """In a compact group, a report that only continues a group transfer is late and has low power."""
+    member = Member(script, is_compact=True)
+    script.send_fence(script.draw_fence())
+    script.check_reports(SETTLING_REPORT_COUNT)
+    finished = member.send_message(member.sign_plan(script.plan_fence()))
+    member.send_frames([divide(member.sign_plan(script.plan_fence())).build_payload(0)])
+    script.check_fixes([CENTER])
+    script.check_state(add_points(CENTER, (5000, 0)))
+    member.send_frames([build_prompt_payload(finished.message_id, member.bit)])
+    for payload in script.list_payloads(script.plan_fence(), PollHint(None, 2)):
+        script.send_payloads([payload])
+        check_group_state(script)
+    member.send_frames([divide(member.sign_plan(script.plan_fence())).build_payload(0)])
+    for _ in range(MAX_CREDIT + 4):
+        check_group_state(script)
+
+
+def check_credit_in_new_group(script: Script) -> None:
+    """A new membership leaves the credit as it is."""
+    for _ in range(2):
+        member = Member(script)
+        member.send_frames([divide(member.sign_plan(script.plan_fence())).build_payload(0)] * MAX_CREDIT)
+
+
 def check_end_of_session_period(script: Script) -> None:
     """The frame counters restart with each session period."""
     member = Member(script)
@@ -132,6 +180,10 @@ CASES = [
     check_heard_flag,
     check_bursts,
     check_longest_burst,
+    check_slot_lengths,
+    check_compact_reports,
+    check_low_priority,
+    check_credit_in_new_group,
     check_end_of_session_period,
     check_bursts_with_timed_hint,
 ]

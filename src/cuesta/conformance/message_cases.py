@@ -3,7 +3,7 @@
 from msgspec import structs
 
 from cuesta.conformance.command_cases import SETTLING_REPORT_COUNT
-from cuesta.conformance.group_script import Member, check_group_state, divide, draw_membership
+from cuesta.conformance.group_script import Member, check_group_state, divide
 from cuesta.conformance.script import CENTER, Script, cut_fence
 from cuesta.protocol.fence import NO_FENCE, add_points
 from cuesta.protocol.fragment import (
@@ -18,7 +18,7 @@ from cuesta.protocol.fragment import (
 )
 from cuesta.protocol.move_list import MoveList
 from cuesta.protocol.tags import KEY_BYTES
-from cuesta.protocol.v3.commands import SetCollarKey, SetMembership, SetPublicKey, Settings
+from cuesta.protocol.v3.commands import SetPublicKey
 from cuesta.protocol.v3.erasure_code import split_message
 from cuesta.protocol.v3.group_frames import (
     MAX_FRAGMENT_COUNT,
@@ -28,7 +28,6 @@ from cuesta.protocol.v3.group_frames import (
     encode_group_frame,
 )
 from cuesta.protocol.v3.group_messages import (
-    build_command_message,
     build_signed_message,
     build_tagged_message,
     decode_message,
@@ -36,7 +35,7 @@ from cuesta.protocol.v3.group_messages import (
     plan_completion,
 )
 from cuesta.protocol.v3.group_receiver import GROUP_TIMEOUT_S, MAX_CREDIT
-from cuesta.protocol.v3.membership import MAX_MEMBER_COUNT, Membership
+from cuesta.protocol.v3.membership import MAX_MEMBER_COUNT
 from cuesta.protocol.v3.signatures import SIGNATURE_BYTES, SigningKey
 
 
@@ -312,35 +311,6 @@ def check_credit(script: Script) -> None:
     member.send_message(member.sign_plan(script.plan_fence()))
 
 
-def check_group_commands(script: Script) -> None:
-    """A signed command changes the membership or the settings of the members that it names."""
-    member = Member(script, member_index=9)
-    same_key = structs.replace(member.group, tolerance_ms=2, label=member.group.label % 127 + 1)
-    other = draw_membership(script).group
-    for command, member_bitmap, counter_step in (
-        (Settings(pulse_limit=7), member.bit, 0),
-        (Settings(pulse_limit=7), member.bit - 1, 1),
-        (Settings(pulse_limit=8), member.bit, 1),
-        (Settings(pulse_limit=0), member.bit, 1),
-        (SetPublicKey(bytes(32)), member.bit, 1),
-        (SetCollarKey(bytes(KEY_BYTES)), member.bit, 1),
-        (SetMembership(Membership(same_key, 100)), 0xFFFF, 1),
-        (SetMembership(Membership(other, 125)), member.bit | 0b10011, 1),
-        (SetMembership(Membership(other, 124)), 3 * member.bit | 0b10011, 1),
-    ):
-        script.command_counter += counter_step
-        message = build_command_message(
-            script.signing_key, member.group, member_bitmap, script.command_counter, command
-        )
-        member.send_message(encode_message(decode_message(message)._replace(has_tags=True)))
-        member.send_message(message[:-1] + bytes([message[-1] ^ 1]))
-        member.send_frames([member.send_message(message).build_payload(0)])
-    counter = script.command_counter + 1
-    member.send_message(
-        build_command_message(script.signing_key, other, 1 << 127, counter, SetMembership(None))
-    )
-
-
 def check_random_group_traffic(script: Script) -> None:
     """All rules of groups hold together under loss, replay, corruption, unicast and reboots."""
     random, member = script.random, Member(script)
@@ -392,6 +362,5 @@ CASES = [
     check_escape_during_group_transfer,
     check_prompts_without_credit,
     check_credit,
-    check_group_commands,
     check_random_group_traffic,
 ]

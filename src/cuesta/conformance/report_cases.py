@@ -4,8 +4,7 @@ from cuesta.conformance.command_cases import SETTLING_REPORT_COUNT
 from cuesta.conformance.script import CENTER, Script, create_rectangle
 from cuesta.protocol.fence import NO_FENCE, Fence, add_points
 from cuesta.protocol.fragment import PollHint, plan_due_notice, plan_transfer
-from cuesta.protocol.v3.collar import PULSE_PERIOD_S
-from cuesta.protocol.v3.commands import MOTIONLESS_LIMIT_UNIT_S, Settings
+from cuesta.protocol.v3.collar import MOTIONLESS_LIMIT_S, PULSE_LIMIT, PULSE_PERIOD_S
 from cuesta.protocol.v3.report import ESCAPE_COUNT_MODULUS, SEQUENCE_COUNT
 from cuesta.protocol.v3.reporter import MAX_UNTAGGED_DURATION_S, REFRESH_INTERVAL_S
 
@@ -51,11 +50,12 @@ def check_escape_count(script: Script) -> None:
 
 def check_pulse_limit(script: Script) -> None:
     """The pulse limit withholds all stimuli until the pulse period ends. A reboot restarts that period."""
-    script.send_command(Settings(pulse_limit=3))
+    pulses = ["pulse"] * (PULSE_LIMIT - 2)
     for interruption in (None, None, "reboot", "erase"):
-        for stimulus in ("cue", "pulse", "pulse", "cue", "pulse", "pulse", "cue"):
+        for stimuli in (["cue"], pulses, ["pulse"], ["cue"], ["pulse"], ["pulse"], ["cue"]):
             script.advance_time(100)
-            script.run_command(f"stimulus {stimulus}")
+            for stimulus in stimuli:
+                script.run_command(f"stimulus {stimulus}")
             script.check_state()
         if interruption:
             script.restart(interruption)
@@ -63,29 +63,17 @@ def check_pulse_limit(script: Script) -> None:
             script.advance_time(duration_s)
             script.run_command("stimulus cue")
             script.check_state()
-    for pulse_limit in (2, 4, 1):
-        script.send_command(Settings(pulse_limit))
-        for _ in range(3):
-            script.run_command("stimulus pulse")
-
-
-def check_default_settings(script: Script) -> None:
-    """A new collar has the default pulse limit and motionless limit."""
-    for _ in range(Settings().pulse_limit + 1):
-        script.run_command("stimulus pulse")
-    script.run_command("motion still")
-    for duration_s in (Settings().motionless_limit_s - 1, 1):
-        script.advance_time(duration_s)
-        script.check_state()
 
 
 def check_motionless_flag(script: Script) -> None:
     """A collar is motionless from the motionless limit until it senses movement."""
     script.send_fence(_PADDOCK)
-    script.send_command(Settings(motionless_limit_s=3 * MOTIONLESS_LIMIT_UNIT_S))
-    for motion in ("still", "still", "moving", "still", "moving", "still", "still"):
+    script.advance_time(1)
+    for motion in ("still", "moving", "still", "still"):
         script.run_command(f"motion {motion}")
-        script.check_reports(4)
+        for duration_s in (MOTIONLESS_LIMIT_S - 1, 1):
+            script.advance_time(duration_s)
+            script.check_state()
 
 
 def check_refreshes(script: Script) -> None:
@@ -120,6 +108,35 @@ def check_wide_briefs(script: Script) -> None:
         for position in (_OUTSIDE, None, CENTER, far_position, add_points(CENTER, (20_000, 0))):
             for _ in range(SETTLING_REPORT_COUNT):
                 script.check_state(position)
+
+
+def check_small_wide_briefs(script: Script) -> None:
+    """From 13 bytes, a small report can be a wide brief, but not in an escape or with a pending area."""
+    far_position = add_points(CENTER, (20_000, -20_000))
+    for fence, position in (
+        (NO_FENCE, CENTER),
+        (NO_FENCE, far_position),
+        (_PADDOCK, CENTER),
+        (_PADDOCK, _OUTSIDE),
+    ):
+        if position == CENTER:
+            script.send_fence(fence)
+            script.check_reports(SETTLING_REPORT_COUNT)
+        for max_bytes in (13, 13, 12) * 8:
+            script.check_state(position, max_bytes)
+
+
+def check_repeated_small_receipts(script: Script) -> None:
+    """The receipt of a new version is in three small reports in a row, and that of a known one is not."""
+    for delay_s in (None, 2000, 100_000):
+        script.check_reports(SETTLING_REPORT_COUNT)
+        payloads = script.list_payloads(plan_transfer(script.create_move(_PADDOCK, delay_s)))
+        for _ in range(2):
+            script.send_payloads(payloads, 11)
+            for _ in range(4):
+                script.check_state(CENTER, 11)
+            script.check_reports(8, CENTER, 11)
+            script.check_reports(SETTLING_REPORT_COUNT)
 
 
 def check_details_that_fit(script: Script) -> None:
@@ -173,11 +190,12 @@ CASES = [
     check_end_of_sequence,
     check_escape_count,
     check_pulse_limit,
-    check_default_settings,
     check_motionless_flag,
     check_refreshes,
     check_small_reports,
     check_wide_briefs,
+    check_small_wide_briefs,
+    check_repeated_small_receipts,
     check_details_that_fit,
     check_untagged_reports,
     check_acknowledgement_without_receipts,

@@ -30,7 +30,7 @@ var FORMATS = [
   { name: "firmware", read: readFirmware },
   { name: "stimuli", read: readStimuli },
   { name: "command_counter", read: readCommandCounter },
-  { name: "configuration", read: readConfiguration },
+  { name: "public_key_id", read: readPublicKeyId },
   { name: "active_receipt", read: storeAs("active", readReceipt), isUntagged: true },
   { name: "stored_receipt", read: storeAs("stored", readReceipt), isUntagged: true },
   { name: "progress", read: storeAs("progress", readProgress), isUntagged: true },
@@ -203,17 +203,8 @@ function readCommandCounter(reader, report) {
   report.command_counter = readBits(reader, 32);
 }
 
-function readConfiguration(reader, report) {
-  var publicKeyId = readBits(reader, 16);
-  var settings = readBits(reader, 16);
-  if (settings < 256 || settings % 256 === 0) {
-    throw new Error("settings " + formatTag(settings).slice(4) + " are out of range");
-  }
-  report.configuration = {
-    public_key_id: publicKeyId,
-    pulse_limit: settings >> 8,
-    motionless_limit_s: 600 * (settings % 256)
-  };
+function readPublicKeyId(reader, report) {
+  report.public_key_id = readBits(reader, 16);
 }
 
 function readProtocol2(reader) {

@@ -81,7 +81,7 @@ class Collar:
         self._transfer_deadline = 0.0
         self._take_hint(NO_HINT)
         self._remaining_acknowledgements = 0
-        self._reporter = Reporter()
+        self._reset_reporter()
         self.is_low_power = False  # The latest report must be sent with POWER_REDUCTION_DB less power.
         self.enforcer = Enforcer()
 
@@ -195,6 +195,9 @@ class Collar:
     def _start_acknowledging(self) -> None:
         self._remaining_acknowledgements = self._hint.acknowledgement_count
         self._repeat_receipts()
+
+    def _reset_reporter(self) -> None:
+        self._reporter = Reporter()
 
     def _repeat_receipts(self) -> None:
         """Put the receipts in the next few reports."""

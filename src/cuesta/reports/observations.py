@@ -56,8 +56,8 @@ class Observation(Struct, gc=False):
         if condition := report.condition:
             changes["is_pulse_limit_reached"] = condition.is_pulse_limit_reached
             changes["is_motionless"] = condition.is_motionless
-        if configuration := report.configuration:
-            changes["public_key_id"] = configuration.public_key_id
+        if report.public_key_id is not None:
+            changes["public_key_id"] = report.public_key_id
         self.details = structs.replace(self.details, **changes)
 
     def apply_fix(self, position: Point, is_plausible: bool, seen_at: float, sent_at: float) -> None:

@@ -6,7 +6,6 @@ from cuesta.protocol.v3.commands import (
     SetCollarKey,
     SetMembership,
     SetPublicKey,
-    Settings,
 )
 from cuesta.protocol.v3.group_messages import build_signed_message
 from cuesta.protocol.v3.membership import Membership
@@ -64,7 +63,7 @@ def test_new_public_key_replaces_the_old_one():
     collar, new_key = create_member(), SigningKey(bytes(32))
     settle_collar(collar)
     send_command(collar, 2, SetPublicKey(new_key.public_key))
-    assert read_report(collar).configuration.public_key_id == get_public_key_id(new_key.public_key)
+    assert read_report(collar).public_key_id == get_public_key_id(new_key.public_key)
     for version, signing_key in enumerate([new_key, SIGNING_KEY], 1):
         send_message(
             collar, build_signed_message(signing_key, GROUP, 1, plan_transfer(Assignment(version, SQUARE)))
@@ -76,7 +75,7 @@ def test_new_collar_key_recovers_from_a_forged_counter():
     collar, (new_key, _), (_, dev_eui) = create_collar(), get_credentials(9), get_credentials(0)
     send_transfer(collar, plan_transfer(Assignment(1, SQUARE)))
     collar.reboot()
-    send_command(collar, MAX_COMMAND_COUNTER, Settings(pulse_limit=255))
+    send_command(collar, MAX_COMMAND_COUNTER, SetMembership(None))
     payload = send_command(collar, 5, SetCollarKey(new_key))
     assert new_key not in payload
     report = authenticate_report(collar.build_report(INSIDE, 80), new_key, dev_eui)
@@ -89,21 +88,15 @@ def test_new_collar_key_recovers_from_a_forged_counter():
 
 def test_collar_stops_all_stimuli_at_its_pulse_limit_until_the_period_ends():
     collar = create_collar()
-    send_command(collar, 1, Settings(pulse_limit=2))
     collar.advance_time(1000)
-    assert [collar.give_stimulus(is_pulse) for is_pulse in (False, True, True, True, False)] == [
-        1,
-        1,
-        1,
-        0,
-        0,
-    ]
+    assert all(collar.give_stimulus(is_pulse) for is_pulse in (False, *[True] * 30))
+    assert not any(collar.give_stimulus(is_pulse) for is_pulse in (True, False))
     collar.reboot()
     collar.advance_time(0)
     collar.advance_time(86_399)
     report = read_report(collar)
     assert report.condition.is_pulse_limit_reached
-    assert (report.stimuli.cue_count, report.stimuli.pulse_count) == (1, 2)
+    assert (report.stimuli.cue_count, report.stimuli.pulse_count) == (1, 30)
     collar.advance_time(86_400)
     assert collar.give_stimulus(is_pulse=True)
 

@@ -10,17 +10,23 @@ from cuesta.protocol.fence import NO_FENCE, Assignment, Fence
 from cuesta.protocol.fragment import PollHint, plan_move_list, plan_transfer
 from cuesta.protocol.move_list import MoveList
 from cuesta.protocol.report import TransferState
-from cuesta.protocol.v3.commands import SetCollarKey, SetMembership, SetPublicKey, Settings
+from cuesta.protocol.v3.bursts import MIN_REPORT_GAP_MS
+from cuesta.protocol.v3.commands import SetMembership, build_command_payload
 from cuesta.protocol.v3.erasure_code import compute_fragment, join_fragments, split_message
-from cuesta.protocol.v3.group_frames import build_prompt_payload, divide_message
+from cuesta.protocol.v3.group_frames import (
+    GroupFrame,
+    build_prompt_payload,
+    divide_message,
+    encode_group_frame,
+)
 from cuesta.protocol.v3.group_messages import (
-    build_command_message,
     build_signed_message,
     build_tagged_message,
     decode_message,
     encode_message,
     plan_completion,
 )
+from cuesta.protocol.v3.group_receiver import GROUP_TIMEOUT_S, MAX_CREDIT
 from cuesta.protocol.v3.membership import Membership
 from cuesta.protocol.v3.report import Format, GroupProgress
 from cuesta.protocol.v3.signatures import SigningKey
@@ -33,7 +39,6 @@ from tests.support.protocol_3 import (
     create_member,
     get_credentials,
     read_report,
-    send_command,
     send_message,
     send_transfer,
     settle_collar,
@@ -203,39 +208,70 @@ def test_transfer_reports_have_eleven_bytes():
     assert read_report(collar).format is Format.GROUP_PROGRESS
 
 
-def test_one_message_regroups_several_members_and_cannot_be_replayed():
-    message = build_command_message(SIGNING_KEY, GROUP, 0b1010, 2, SetMembership(Membership(OTHER_GROUP, 20)))
-    collars = [create_member(index) for index in range(4)]
-    for collar in collars:
-        send_message(collar, message)
-    assert [collar.membership.member_index for collar in collars] == [0, 20, 2, 21]
-    send_command(collars[1], 3, SetMembership(Membership(GROUP, 1)), index=1)
-    send_message(collars[1], message)
-    assert collars[1].membership == Membership(GROUP, 1)
-
-
-def test_new_parameters_under_the_same_key_keep_the_index():
-    collar, wider = create_member(3), structs.replace(GROUP, tolerance_ms=300)
-    send_message(
-        collar, build_command_message(SIGNING_KEY, GROUP, 0b1111, 2, SetMembership(Membership(wider, 50)))
-    )
-    assert collar.membership == Membership(wider, 3)
-
-
-@pytest.mark.parametrize("command", [SetPublicKey(bytes(32)), SetCollarKey(bytes(16))])
-def test_group_message_cannot_replace_a_key(command):
+def test_message_of_version_0_is_no_command():
     collar = create_member()
-    state = collar.secure_state
-    send_message(collar, build_command_message(SIGNING_KEY, GROUP, 1, 2, command))
-    assert collar.secure_state == state
+    state, command = collar.secure_state, build_command_payload(*get_credentials(0), 2, SetMembership(None))
+    send_message(collar, encode_message(decode_message(MESSAGE)._replace(version=0, body=command[4:])))
+    assert (collar.secure_state, collar.membership) == (state, Membership(GROUP, 0))
 
 
-def test_unsigned_settings_are_refused():
+def poison_finished_id(collar):
+    """The frame has the id of MESSAGE, and an unverified message for another member."""
+    forged = build_tagged_message({7: get_credentials(7)}, plan_transfer(Assignment(5, NO_FENCE)))
+    frame = GroupFrame(divide_message(MESSAGE).message_id, 1, 0, PollHint(), 0, forged)
+    assert collar.receive_group_frame(encode_group_frame(frame), 0)
+
+
+def test_poisoned_finished_id_does_not_block_unicast():
     collar = create_member()
-    send_message(collar, build_command_message(SigningKey(bytes(32)), GROUP, 1, 2, Settings(pulse_limit=200)))
-    assert collar.secure_state.settings == Settings()
-    send_message(collar, build_command_message(SIGNING_KEY, GROUP, 1, 2, Settings(pulse_limit=200)))
-    assert collar.secure_state.settings.pulse_limit == 200
+    poison_finished_id(collar)
+    send_message(collar, MESSAGE)
+    assert read_report(collar).active_version == 0
+    send_transfer(collar, PLAN)
+    assert collar.flash.active == Assignment(5, LARGE_FENCE)
+
+
+def test_poisoned_finished_id_expires_although_the_thief_repeats_the_frame():
+    collar = create_member()
+    poison_finished_id(collar)
+    collar.receive_group_frame(build_prompt_payload(divide_message(MESSAGE).message_id, 1), 1000)
+    send_message(collar, MESSAGE, now=GROUP_TIMEOUT_S)
+    assert collar.flash.active == Assignment(5, LARGE_FENCE)
+
+
+@pytest.mark.parametrize("activate_at", [None, 5000])
+def test_replay_of_a_missed_move_is_ignored_once_its_replacement_has_arrived(activate_at):
+    collar = create_member()
+    withdrawn = build_signed_message(SIGNING_KEY, GROUP, 1, plan_transfer(Assignment(5, LARGE_FENCE, 4000)))
+    replacement = Assignment(6, SQUARE, activate_at)
+    send_transfer(collar, plan_transfer(replacement))
+    send_message(collar, withdrawn, now=4500)
+    assert collar.flash.active.version != 5
+    collar.advance_time(5000)
+    assert collar.flash.active == replacement
+
+
+def test_replay_of_a_missed_move_is_reported_and_does_not_displace_its_replacement():
+    collar, replacement = create_member(), plan_transfer(Assignment(6, LARGE_FENCE))
+    send_message(collar, MESSAGE)
+    assert read_report(collar).active_receipt.version == 5
+    collar = create_member()
+    collar.receive_downlink(replacement.build_payload(*get_credentials(0), 0), 0)
+    send_message(collar, MESSAGE)
+    assert collar.flash.active.version == 0
+    collar.receive_downlink(replacement.build_payload(*get_credentials(0), 1), 0)
+    assert collar.flash.active.version == 6
+
+
+def test_forged_frames_at_most_double_the_group_windows_of_a_day():
+    collar, now_ms, window_count = create_member(), 0, 0
+    while now_ms < 86_400_000:
+        burst = collar.plan_burst(now_ms + MIN_REPORT_GAP_MS)
+        now_ms, window_count = burst.uplink_at_ms, window_count + len(burst.windows)
+        collar.advance_time(now_ms / 1000)
+        read_report(collar)
+        collar.receive_group_frame(divide_message(now_ms.to_bytes(100)).build_payload(0), now_ms / 1000)
+    assert 288 < window_count / GROUP.schedule.window_count <= 2 * 288 + MAX_CREDIT
 
 
 def test_no_frame_counter_repeats_under_one_key_or_exceeds_16_bits():

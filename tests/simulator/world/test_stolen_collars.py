@@ -95,13 +95,12 @@ def test_attacks_achieve_only_the_backends_own_fence_for_its_own_members():
     assert collect_attack_outcomes(member_index=2) == {(0, "none", True)}
 
 
-def test_attacks_cover_fences_releases_versions_members_and_commands(monkeypatch):
+def test_attacks_cover_fences_releases_versions_and_members(monkeypatch):
     monkeypatch.setattr(signatures, "verify_signature", lambda *_: True)
     assert (7, "real", True) in collect_attack_outcomes(member_index=2)
     assert collect_attack_outcomes(member_index=1) >= {
         *((version, fence, True) for version in (7, 8, MAX_VERSION) for fence in ("false", "none")),
         (MAX_VERSION, "real", True),
-        (0, "none", False),
     }
 
 

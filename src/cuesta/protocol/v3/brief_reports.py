@@ -7,11 +7,10 @@ from cuesta.protocol.encoding import encode_point
 from cuesta.protocol.fence import Point
 from cuesta.protocol.report import MAX_OFFSET_UNITS, Containment
 from cuesta.protocol.tags import TAG_BYTES, compute_report_tag
-from cuesta.protocol.v3.report import Format
+from cuesta.protocol.v3.report import WIDE_BRIEF_BYTES, Format
 from cuesta.protocol.v3.report_codec import complete_counter, complete_position
 
 _BRIEF_BYTES = 11
-_WIDE_BRIEF_BYTES = 13
 
 
 class BriefReport(NamedTuple):
@@ -32,7 +31,7 @@ def authenticate_brief_report(
     if len(payload) == _BRIEF_BYTES and bits >> 55:
         head, containment = bits >> 24, int(Containment.CONTAINED)
         offset = (bits >> 12 & 0xFFF) - MAX_OFFSET_UNITS, (bits & 0xFFF) - MAX_OFFSET_UNITS
-    elif len(payload) == _WIDE_BRIEF_BYTES and bits >> 65 == Format.WIDE_BRIEF and nearby_point:
+    elif len(payload) == WIDE_BRIEF_BYTES and bits >> 65 == Format.WIDE_BRIEF and nearby_point:
         head, containment = bits >> 34, bits >> 32 & 3
         position = complete_position(bits >> 16 & 0xFFFF, bits & 0xFFFF, nearby_point)
         content += encode_point(position)

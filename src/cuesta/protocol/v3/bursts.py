@@ -7,6 +7,10 @@ from msgspec import Struct
 
 # By spreading factor. A slot holds a whole report with a receipt; journal/protocol-3.md has the reason.
 BURST_SLOT_DURATIONS_MS = {7: 100, 8: 160, 9: 260, 10: 480, 11: 1020, 12: 1840}
+# A compact slot holds a wide brief; journal/compact-groups.md has the reason.
+COMPACT_SLOT_DURATIONS_MS = {7: 80, 8: 130, 9: 230, 10: 430, 11: 840, 12: 1670}
+# A report of low priority starts this late, so that the others of its slot get the gateways' demodulators.
+LOW_PRIORITY_DELAY_MS = 17
 ROUND_MS = 30_000
 ROUNDS_PER_CYCLE = 10
 CYCLE_MS = ROUND_MS * ROUNDS_PER_CYCLE
@@ -38,10 +42,11 @@ class BurstSchedule(Struct, frozen=True, gc=False):
     window_offset_ms: int  # The time from the start of the burst to the first group window.
     window_spacing_ms: int
     window_count: int
+    is_compact: bool = False  # For full channels: small reports, short slots, and progress at low priority
 
     @property
     def slot_ms(self) -> int:
-        return BURST_SLOT_DURATIONS_MS[self.slot_spreading_factor]
+        return get_slot_ms(self.slot_spreading_factor, self.is_compact)
 
     def get_start_ms(self, round_index: int) -> int:
         nominal_ms = round_index * ROUND_MS + self.phase_ms
@@ -59,6 +64,10 @@ class BurstSchedule(Struct, frozen=True, gc=False):
         """Return the index of the first round whose burst starts at or after `earliest_start_ms`."""
         round_index = (earliest_start_ms - self.phase_ms) // ROUND_MS
         return round_index + (self.get_start_ms(round_index) < earliest_start_ms)
+
+
+def get_slot_ms(spreading_factor: int, is_compact: bool) -> int:
+    return (COMPACT_SLOT_DURATIONS_MS if is_compact else BURST_SLOT_DURATIONS_MS)[spreading_factor]
 
 
 def hash_pair(first: int, second: int) -> int:

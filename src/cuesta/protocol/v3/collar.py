@@ -17,14 +17,13 @@ from cuesta.protocol.fragment import Transfer
 from cuesta.protocol.report import NO_TRANSFER, Containment
 from cuesta.protocol.reporter import find_offset
 from cuesta.protocol.tags import TAG_BYTES
-from cuesta.protocol.v3.bursts import CYCLE_MS, ROUND_MS, Burst
+from cuesta.protocol.v3.bursts import CYCLE_MS, LOW_PRIORITY_DELAY_MS, ROUND_MS, Burst
 from cuesta.protocol.v3.commands import (
+    CAPABILITIES_REQUEST_DATA,
     Command,
     SetCollarKey,
     SetMembership,
     SetPublicKey,
-    Settings,
-    decode_command,
     is_command,
     open_command,
 )
@@ -33,10 +32,9 @@ from cuesta.protocol.v3.group_messages import (
     COMPLETION_PREFIX,
     GroupMessage,
     decode_message,
-    get_command_content,
 )
 from cuesta.protocol.v3.group_receiver import GroupReceiver
-from cuesta.protocol.v3.membership import MAX_MEMBER_COUNT, Membership, count_members_below
+from cuesta.protocol.v3.membership import Membership, count_members_below
 from cuesta.protocol.v3.report import (
     CUE_COUNT_MODULUS,
     ESCAPE_COUNT_MODULUS,
@@ -44,8 +42,8 @@ from cuesta.protocol.v3.report import (
     PULSE_COUNT_MODULUS,
     REPORT_PORT,
     SEQUENCE_COUNT,
+    WIDE_BRIEF_BYTES,
     Condition,
-    Configuration,
     FirmwareVersion,
     Format,
     Protocol3Report,
@@ -57,6 +55,8 @@ from cuesta.protocol.v3.reporter import Protocol3Reporter
 from cuesta.protocol.v3.signatures import get_public_key_id
 
 PULSE_PERIOD_S = 86_400
+PULSE_LIMIT = 30  # The most pulses in a pulse period
+MOTIONLESS_LIMIT_S = 4 * 3600
 REFERENCE_FIRMWARE_VERSION = FirmwareVersion(3, 0, 0)
 
 
@@ -68,7 +68,6 @@ class SecureState(Struct, frozen=True, gc=False):
     command_counter: int = 0
     escape_count: int = 0
     stimuli: Stimuli = Stimuli()
-    settings: Settings = Settings()
 
 
 class Protocol3Collar(Collar):
@@ -90,7 +89,6 @@ class Protocol3Collar(Collar):
         super().reboot()
         self._start_epoch(self.secure_state.epoch + 1)
         self._group_receiver = GroupReceiver()
-        self._protocol_3_reporter = Protocol3Reporter(self._seal_report)
         self._pulse_period_ends_at: float | None = None  # The timer's first reading restarts the period.
         self.motionless_since: float | None = None  # The motion sensor sets this reading of the timer.
 
@@ -109,7 +107,7 @@ class Protocol3Collar(Collar):
 
     @property
     def is_pulse_limit_reached(self) -> bool:
-        return self._period_pulse_count >= self.secure_state.settings.pulse_limit
+        return self._period_pulse_count >= PULSE_LIMIT
 
     def give_stimulus(self, is_pulse: bool) -> bool:
         """Count a pulse or a cue. Return False, and give none, if the pulse limit is reached."""
@@ -168,7 +166,26 @@ class Protocol3Collar(Collar):
         interval_s = self._get_untimed_interval(idle_interval_s, round_s)
         if interval_s == idle_interval_s and self._group_receiver.is_hurrying:
             interval_s = self._group_receiver.hint.interval_s or round_s
-        return self.membership.plan_burst(earliest_ms, round(interval_s / round_s))
+        burst = self.membership.plan_burst(earliest_ms, round(interval_s / round_s))
+        if self._has_low_priority:
+            return structs.replace(burst, uplink_at_ms=burst.uplink_at_ms + LOW_PRIORITY_DELAY_MS)
+        return burst
+
+    @property
+    def _is_compact(self) -> bool:
+        membership = self.membership
+        return bool(membership and membership.group.schedule.is_compact and self.clock_offset_s is not None)
+
+    @property
+    def _is_acknowledging(self) -> bool:
+        return self._remaining_acknowledgements > 0 or self._group_receiver.is_repeating_receipt
+
+    @property
+    def _has_low_priority(self) -> bool:
+        """Return whether the next report only continues a group transfer, which needs no report to arrive."""
+        receiver = self._group_receiver
+        is_receiving = self._is_compact and receiver.has_partial_transfer and receiver.is_hurrying
+        return is_receiving and not (self._parts or self._is_acknowledging)
 
     def get_status(self) -> Status:
         flash, motionless_since = self.flash, self.motionless_since
@@ -178,8 +195,7 @@ class Protocol3Collar(Collar):
             group_label=self.membership.group.label if self.membership else 0,
             has_heard_group=self._group_receiver.has_heard_group,
             is_pulse_limit_reached=self.is_pulse_limit_reached,
-            is_motionless=motionless_since is not None
-            and self._now - motionless_since >= self.secure_state.settings.motionless_limit_s,
+            is_motionless=motionless_since is not None and self._now - motionless_since >= MOTIONLESS_LIMIT_S,
         )
         stored_version = self._stored_receipts[-1].version
         return Status(self.secure_state.escape_count, flash.active.version, condition, stored_version)
@@ -208,17 +224,22 @@ class Protocol3Collar(Collar):
             firmware_version=self.firmware_version,
             stimuli=secure_state.stimuli,
             command_counter=secure_state.command_counter,
-            configuration=Configuration(get_public_key_id(secure_state.public_key), secure_state.settings),
+            public_key_id=get_public_key_id(secure_state.public_key),
         )
-        is_acknowledging = self._remaining_acknowledgements > 0 or receiver.is_repeating_receipt
+        if self._is_compact and containment is not Containment.ESCAPED:
+            max_payload_bytes = min(max_payload_bytes, WIDE_BRIEF_BYTES)
+            self.is_low_power |= self.capabilities.timed_hints and self._has_low_priority
         payload = self._protocol_3_reporter.build_payload(
-            state, self._now, max_payload_bytes, is_acknowledging, receiver.is_hurrying
+            state, self._now, max_payload_bytes, self._is_acknowledging, receiver.is_hurrying
         )
         receiver.count_report()
         self._sequence += 1
         if self._sequence == SEQUENCE_COUNT:
             self._start_epoch(secure_state.epoch + 1)
         return payload
+
+    def _reset_reporter(self) -> None:
+        self._protocol_3_reporter = Protocol3Reporter(self._seal_report)
 
     def _seal_report(self, report: Protocol3Report) -> bytes:
         return seal_report(report, self._key, self.dev_eui)
@@ -234,6 +255,9 @@ class Protocol3Collar(Collar):
         self._sequence = 0
 
     def _receive_command(self, data: bytes) -> bool:
+        if data == CAPABILITIES_REQUEST_DATA:
+            self._protocol_3_reporter.repeat_capabilities()
+            return False
         with suppress(DecodeError):
             if self._apply_command(*open_command(self._key, self.dev_eui, data)):
                 return True
@@ -258,8 +282,6 @@ class Protocol3Collar(Collar):
                 self._key = key
                 self._start_epoch(0)
                 self._write_flash(self.flash)
-            case Settings():
-                self._update_secure_state(settings=command)
         self._update_secure_state(command_counter=counter)
         return True
 
@@ -277,11 +299,6 @@ class Protocol3Collar(Collar):
             raise DecodeError(f"group message has {len(message.authenticator)} bytes of signature or tags")
         receiver, partial = self._group_receiver, self._progress.transfer if self._parts else None
         is_named = message.member_bitmap >> membership.member_index & 1
-        if is_named and not message.version:
-            counter, command = self._verify_group_command(message, membership)
-            receiver.finish(self._now)
-            self._apply_command(counter, command)
-            return
         if is_named and message.version <= (self.flash.stored or self.flash.active).version:
             receiver.repeat_receipt()
         elif is_named and message.version >= max(
@@ -305,20 +322,3 @@ class Protocol3Collar(Collar):
         self._set_progress(NO_TRANSFER)
         self._take_hint(self._group_receiver.hint)
         self._start_acknowledging()
-
-    def _verify_group_command(self, message: GroupMessage, membership: Membership) -> tuple[int, Command]:
-        """Return the counter, and the command as it applies to this member."""
-        content = get_command_content(message.body)
-        if not message.has_valid_signature(self.secure_state.public_key, membership.group, content):
-            raise DecodeError("group command has no valid signature")
-        counter, command = decode_command(message.body)
-        if not isinstance(command, SetMembership | Settings):
-            raise DecodeError(f"{type(command).__name__} is not permitted in a group message")
-        if isinstance(command, Settings) or (first := command.membership) is None:
-            return counter, command
-        index = membership.member_index
-        if first.group.key != membership.group.key:
-            index = first.member_index + count_members_below(message.member_bitmap, index)
-        if index >= MAX_MEMBER_COUNT:
-            raise DecodeError(f"member index {index} is not below {MAX_MEMBER_COUNT}")
-        return counter, SetMembership(Membership(first.group, index))

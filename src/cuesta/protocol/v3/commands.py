@@ -1,4 +1,4 @@
-"""The commands that change a collar's membership, keys and settings. A rising counter stops replays."""
+"""The commands that change a collar's membership and keys. A rising counter stops replays."""
 
 from enum import IntEnum
 
@@ -12,9 +12,10 @@ from cuesta.protocol.v3.signatures import PUBLIC_KEY_BYTES
 
 COMMAND_TRANSFER = Transfer(version=0, is_raw=False, fragment_count=1)
 MAX_COMMAND_COUNTER = 2**32 - 1
-MOTIONLESS_LIMIT_UNIT_S = 600
 # The collar answers with its whole state, and acknowledges as the hint says.
 STATE_REQUEST_DATA = bytes(1)
+# The collar answers with only its status and capabilities, because long reports are lost on full channels.
+CAPABILITIES_REQUEST_DATA = bytes([1])
 
 _HEAD_BYTES = 5
 
@@ -23,7 +24,6 @@ class _Kind(IntEnum):
     MEMBERSHIP = 0x2C
     PUBLIC_KEY = 0x2D
     COLLAR_KEY = 0x2E
-    SETTINGS = 0x2F
 
 
 class SetMembership(Struct, frozen=True):
@@ -38,30 +38,16 @@ class SetCollarKey(Struct, frozen=True):
     key: bytes
 
 
-class Settings(Struct, frozen=True, gc=False):
-    pulse_limit: int = 30  # The most pulses in a pulse period.
-    motionless_limit_s: int = 24 * MOTIONLESS_LIMIT_UNIT_S
-
-    def to_bytes(self) -> bytes:
-        return bytes([self.pulse_limit, self.motionless_limit_s // MOTIONLESS_LIMIT_UNIT_S])
-
-    @classmethod
-    def from_bytes(cls, data: bytes) -> "Settings":
-        if len(data) != 2 or not all(data):
-            raise DecodeError(f"settings {data.hex()} are out of range")
-        return cls(data[0], data[1] * MOTIONLESS_LIMIT_UNIT_S)
-
-
-Command = SetMembership | SetPublicKey | SetCollarKey | Settings
+Command = SetMembership | SetPublicKey | SetCollarKey
 
 
 def is_command(data: bytes) -> bool:
-    return _Kind.MEMBERSHIP <= data[0] <= _Kind.SETTINGS
+    return _Kind.MEMBERSHIP <= data[0] <= _Kind.COLLAR_KEY
 
 
 def build_command_payload(key: bytes, dev_eui: str, counter: int, command: Command) -> bytes:
     """Return the unicast downlink with `command`."""
-    data = encode_command(counter, command)
+    data = _encode_command(counter, command)
     tag = compute_command_tag(key, dev_eui, counter, data[:1] + data[_HEAD_BYTES:])
     return encode_fragment(Fragment(COMMAND_TRANSFER, 0, NO_HINT, _apply_mask(key, dev_eui, data, tag) + tag))
 
@@ -70,13 +56,13 @@ def open_command(key: bytes, dev_eui: str, data: bytes) -> tuple[int, Command]:
     """Return the counter and the command in a unicast fragment's `data`, or raise `DecodeError`."""
     tag = data[-TAG_BYTES:]
     data = _apply_mask(key, dev_eui, data[:-TAG_BYTES], tag)
-    counter, command = decode_command(data)
+    counter, command = _decode_command(data)
     if tag != compute_command_tag(key, dev_eui, counter, data[:1] + data[_HEAD_BYTES:]):
         raise DecodeError(f"command with counter {counter} has a wrong tag")
     return counter, command
 
 
-def encode_command(counter: int, command: Command) -> bytes:
+def _encode_command(counter: int, command: Command) -> bytes:
     """Return the kind, the counter and the unmasked content."""
     match command:
         case SetMembership(membership):
@@ -85,12 +71,10 @@ def encode_command(counter: int, command: Command) -> bytes:
             kind, content = _Kind.PUBLIC_KEY, public_key
         case SetCollarKey(key):
             kind, content = _Kind.COLLAR_KEY, key
-        case Settings():
-            kind, content = _Kind.SETTINGS, command.to_bytes()
     return bytes([kind]) + counter.to_bytes(4) + content
 
 
-def decode_command(data: bytes) -> tuple[int, Command]:
+def _decode_command(data: bytes) -> tuple[int, Command]:
     if len(data) < _HEAD_BYTES:
         raise DecodeError(f"command has only {len(data)} bytes")
     kind, counter, content = data[0], int.from_bytes(data[1:_HEAD_BYTES]), data[_HEAD_BYTES:]
@@ -100,8 +84,6 @@ def decode_command(data: bytes) -> tuple[int, Command]:
         return counter, SetPublicKey(content)
     if kind == _Kind.COLLAR_KEY and len(content) == KEY_BYTES:
         return counter, SetCollarKey(content)
-    if kind == _Kind.SETTINGS:
-        return counter, Settings.from_bytes(content)
     raise DecodeError(f"command of kind {kind:#x} with {len(content)} bytes of content is unknown")
 
 

@@ -7,7 +7,6 @@ from cuesta.protocol.bits import BitReader, BitWriter, DecodeError
 from cuesta.protocol.fragment import TransferPlan, split_body
 from cuesta.protocol.tags import TAG_BYTES, derive_membership_id
 from cuesta.protocol.v3 import signatures
-from cuesta.protocol.v3.commands import Command, encode_command
 from cuesta.protocol.v3.membership import MAX_MEMBER_COUNT, Group, read_members, write_members
 
 MAX_BODY_BYTES = 255
@@ -15,13 +14,11 @@ MAX_BODY_BYTES = 255
 MAX_TAGGED_MEMBER_COUNT = signatures.SIGNATURE_BYTES // TAG_BYTES - 1
 COMPLETION_PREFIX = bytes([0x30])
 
-_COMMAND_CONTENT_PREFIX = bytes([4])
-
 
 class GroupMessage(NamedTuple):
     has_tags: bool
     is_raw: bool
-    version: int  # A command has version 0.
+    version: int
     member_bitmap: int
     body: bytes
     authenticator: bytes  # The signature or the tags, and then padding. It can be incomplete.
@@ -33,7 +30,7 @@ class GroupMessage(NamedTuple):
     def has_valid_signature(self, public_key: bytes | None, group: Group, content: bytes) -> bool:
         if self.has_tags or public_key is None:
             return False
-        data = _build_signed_data(group, self.member_bitmap, content)
+        data = build_signed_data(group, self.member_bitmap, content)
         return signatures.verify_signature(public_key, data, self.authenticator[: self.authenticator_bytes])
 
 
@@ -46,7 +43,7 @@ def build_signed_message(
 ) -> bytes:
     """`plan` must satisfy `fits_group_message`."""
     assert plan.content
-    signature = signing_key.sign(_build_signed_data(group, member_bitmap, plan.content.to_bytes()))
+    signature = signing_key.sign(build_signed_data(group, member_bitmap, plan.content.to_bytes()))
     version, is_raw, _ = plan.transfer
     return encode_message(GroupMessage(False, is_raw, version, member_bitmap, plan.encoded, signature))
 
@@ -57,23 +54,6 @@ def build_tagged_message(members: Mapping[int, tuple[bytes, str]], plan: Transfe
     version, is_raw, _ = plan.transfer
     member_bitmap = sum(1 << index for index in members)
     return encode_message(GroupMessage(True, is_raw, version, member_bitmap, plan.encoded, tags))
-
-
-def build_command_message(
-    signing_key: signatures.SigningKey,
-    group: Group,
-    member_bitmap: int,
-    counter: int,
-    command: Command,
-) -> bytes:
-    """Members accept only a membership or settings. Under a new key, they get consecutive indices."""
-    body = encode_command(counter, command)
-    signature = signing_key.sign(_build_signed_data(group, member_bitmap, get_command_content(body)))
-    return encode_message(GroupMessage(False, False, 0, member_bitmap, body, signature))
-
-
-def get_command_content(body: bytes) -> bytes:
-    return _COMMAND_CONTENT_PREFIX + body
 
 
 def plan_completion(plan: TransferPlan) -> TransferPlan:
@@ -103,6 +83,6 @@ def decode_message(data: bytes) -> GroupMessage:
     return GroupMessage(has_tags, is_raw, version, member_bitmap, body, authenticator)
 
 
-def _build_signed_data(group: Group, member_bitmap: int, content: bytes) -> bytes:
+def build_signed_data(group: Group, member_bitmap: int, content: bytes) -> bytes:
     members = member_bitmap.to_bytes(MAX_MEMBER_COUNT // 8)
     return b"cuesta group" + derive_membership_id(group.key) + members + content

@@ -28,6 +28,10 @@ class GroupReceiver:
         self._finished_deadline = 0.0
 
     @property
+    def has_partial_transfer(self) -> bool:
+        return bool(self._frames)
+
+    @property
     def is_hurrying(self) -> bool:
         has_reason = self._frames or self._remaining_failure_reports or self._remaining_repetitions
         return bool(has_reason and self._credit)

@@ -17,7 +17,7 @@ from cuesta.protocol.v3.bursts import (
 MAX_MEMBER_COUNT = 128
 MAX_MEMBERS_PER_SLOT = 8
 LABEL_BITS = 7
-SEED_BITS = 21
+SEED_BITS = 20
 TIME_UNIT_MS = 100  # The unit of the phase, the window offset and the window spacing.
 SENDER_COUNT = 4  # Each window has this many frame counters, so that two senders need not share one.
 SESSION_PERIOD_ROUNDS = 4096  # New session keys then keep all frame counters below 65,536.
@@ -88,6 +88,7 @@ def encode_membership(membership: Membership) -> bytes:
     group = membership.group
     schedule = group.schedule
     writer = BitWriter()
+    writer.write(schedule.is_compact, 1)
     writer.write(schedule.seed, SEED_BITS)
     writer.write(schedule.phase_ms // TIME_UNIT_MS, 12)
     writer.write(schedule.slot_spreading_factor - _MIN_SPREADING_FACTOR, 3)
@@ -109,6 +110,7 @@ def decode_membership(data: bytes) -> Membership:
         raise DecodeError(f"membership has {len(data)} bytes instead of {MEMBERSHIP_BYTES}")
     reader = BitReader(data[:-KEY_BYTES])
     schedule = BurstSchedule(
+        is_compact=bool(reader.read(1)),
         seed=reader.read(SEED_BITS),
         phase_ms=reader.read(12) * TIME_UNIT_MS,
         slot_spreading_factor=reader.read(3) + _MIN_SPREADING_FACTOR,

@@ -10,7 +10,6 @@ from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.fence import Point
 from cuesta.protocol.report import Containment, HandoverState, Receipt, TransferSection
-from cuesta.protocol.v3.commands import Settings
 
 REPORT_PORT = 11
 SEQUENCE_COUNT = 4096  # The report counter is the epoch times this value, plus the sequence.
@@ -18,6 +17,7 @@ MAX_EPOCH = 2**20 - 1
 ESCAPE_COUNT_MODULUS = 1 << 8
 CUE_COUNT_MODULUS = 1 << 18
 PULSE_COUNT_MODULUS = 1 << 14
+WIDE_BRIEF_BYTES = 13
 DIGEST_BITS = 15
 CONDITION_BITS = 13
 
@@ -35,7 +35,7 @@ class Format(IntEnum):
     FIRMWARE = 7
     STIMULI = 8
     COMMAND_COUNTER = 9
-    CONFIGURATION = 10
+    PUBLIC_KEY_ID = 10
     ACTIVE_RECEIPT = 11
     STORED_RECEIPT = 12
     PROGRESS = 13
@@ -52,7 +52,7 @@ DETAILS = {
     Format.FIRMWARE: "firmware_version",
     Format.STIMULI: "stimuli",
     Format.COMMAND_COUNTER: "command_counter",
-    Format.CONFIGURATION: "configuration",
+    Format.PUBLIC_KEY_ID: "public_key_id",
 }
 # These formats have only the low bits of the position, and their tag covers all of it.
 PARTIAL_POSITION_FORMATS = frozenset({Format.POSITION, Format.WIDE_BRIEF})
@@ -123,11 +123,6 @@ class Stimuli(Struct, frozen=True, gc=False):
     pulse_count: int = 0
 
 
-class Configuration(Struct, frozen=True, gc=False):
-    public_key_id: int
-    settings: Settings
-
-
 class Protocol3Report(Struct, frozen=True, gc=False, kw_only=True, repr_omit_defaults=True):
     format: Format
     # Until a report is authenticated, this has only the low 16 bits, unless the report has the epoch field.
@@ -153,7 +148,7 @@ class Protocol3Report(Struct, frozen=True, gc=False, kw_only=True, repr_omit_def
     firmware_version: FirmwareVersion | None = None
     stimuli: Stimuli | None = None
     command_counter: int | None = None
-    configuration: Configuration | None = None
+    public_key_id: int | None = None
 
     @property
     def status(self) -> Status | None:

@@ -1,7 +1,7 @@
 """The wire format of protocol 3 reports, and their authentication."""
 
 import hmac
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from typing import Any, assert_never
 
 from msgspec import structs
@@ -29,7 +29,6 @@ from cuesta.protocol.report import (
     write_small_receipt,
 )
 from cuesta.protocol.tags import TAG_BYTES, ReceiptKind, apply_receipt_mask, compute_report_tag
-from cuesta.protocol.v3.commands import Settings
 from cuesta.protocol.v3.group_frames import MESSAGE_ID_BITS
 from cuesta.protocol.v3.report import (
     CONDITION_BITS,
@@ -38,7 +37,6 @@ from cuesta.protocol.v3.report import (
     PARTIAL_POSITION_FORMATS,
     UNTAGGED_FORMATS,
     Condition,
-    Configuration,
     FirmwareVersion,
     Format,
     GroupProgress,
@@ -53,6 +51,7 @@ _AREA_BITS = 13, 12
 _POINT_BIASES = HALF_TURN, MAX_LATITUDE
 _FIELD_ID_BITS = 4
 _PREFIXED_FORMATS = Format.BRIEF, Format.ENFORCEMENT, Format.WHOLE  # Their prefixes are 1, 01 and 001.
+_DETAIL_BITS = dict(zip(DETAILS, (_LOW_BITS + BATTERY_BITS, CAPABILITY_BITS, 24, 32, 32, 16), strict=True))
 _CONTAINMENTS = tuple(Containment)
 
 
@@ -76,6 +75,22 @@ def seal_report(report: Protocol3Report, key: bytes, dev_eui: str) -> bytes:
     _write_content(writer, report.format, report)
     content = writer.to_bytes()
     return content + _compute_tag(report, content, key, dev_eui)
+
+
+def select_fitting_details(
+    report: Protocol3Report, details: Container[Format], max_bytes: int
+) -> list[Format]:
+    """Return each of `details`, by id, that still fits the whole `report`, which has none yet."""
+    writer = BitWriter()
+    _write_whole_report(writer, report)
+    head_bits = len(_PREFIXED_FORMATS) + _LOW_BITS
+    free_bits = 8 * (max_bytes - TAG_BYTES) - head_bits - writer.bit_count - len(DETAILS)
+    selected = []
+    for detail, bit_count in _DETAIL_BITS.items():
+        if detail in details and bit_count <= free_bits:
+            selected.append(detail)
+            free_bits -= bit_count
+    return selected
 
 
 def decode_report(payload: bytes) -> Protocol3Report:
@@ -219,9 +234,8 @@ def _write_content(writer: BitWriter, content: Format, report: Any) -> None:  # 
             writer.write(report.stimuli.pulse_count, 14)
         case Format.COMMAND_COUNTER:
             writer.write(report.command_counter, 32)
-        case Format.CONFIGURATION:
-            writer.write(report.configuration.public_key_id, 16)
-            writer.write_bytes(report.configuration.settings.to_bytes())
+        case Format.PUBLIC_KEY_ID:
+            writer.write(report.public_key_id, 16)
         case Format.ACTIVE_RECEIPT:
             write_receipt(writer, report.active_receipt)
         case Format.STORED_RECEIPT:
@@ -270,10 +284,8 @@ def _read_content(reader: BitReader, content: Format, values: dict[str, Any]) ->
             values["stimuli"] = Stimuli(reader.read(18), reader.read(14))
         case Format.COMMAND_COUNTER:
             values["command_counter"] = reader.read(32)
-        case Format.CONFIGURATION:
-            values["configuration"] = Configuration(
-                reader.read(16), Settings.from_bytes(reader.read_bytes(2))
-            )
+        case Format.PUBLIC_KEY_ID:
+            values["public_key_id"] = reader.read(16)
         case Format.ACTIVE_RECEIPT:
             values["active_receipt"] = _omit_empty_receipt(read_receipt(reader))
         case Format.STORED_RECEIPT:

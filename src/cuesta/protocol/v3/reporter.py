@@ -8,17 +8,19 @@ from msgspec import structs
 from cuesta.protocol.fence import Point
 from cuesta.protocol.report import Containment, Receipt, TransferState
 from cuesta.protocol.reporter import EarlierReceiptRotation
-from cuesta.protocol.v3.report import DETAILS, UNTAGGED_FORMATS, Format, Protocol3Report
-from cuesta.protocol.v3.report_codec import find_area
+from cuesta.protocol.v3.report import DETAILS, UNTAGGED_FORMATS, WIDE_BRIEF_BYTES, Format, Protocol3Report
+from cuesta.protocol.v3.report_codec import find_area, select_fitting_details
 
 REFRESH_INTERVAL_S = 3600
 MAX_UNTAGGED_DURATION_S = 600
 CHANGE_REPORT_COUNT = 3  # The collar cannot know which report was heard, so it repeats each change.
-RECEIPT_REPORT_COUNT = 6
+RECEIPT_REPORT_COUNT = CAPABILITIES_REPORT_COUNT = 6
+PROMPT_RECEIPT_COUNT = 3  # So many small reports with the receipt of a new version precede all other fields.
 MIN_WHOLE_REPORT_LIMIT_BYTES = 40  # The largest whole report without details and earlier receipts.
 
 _STATUS_FIELDS = Format.ENFORCEMENT, Format.CONDITION, Format.STORED_VERSION
 _RECEIPT_FIELDS = Format.ACTIVE_RECEIPT, Format.STORED_RECEIPT
+_VERSION_FIELDS = {Format.ACTIVE_RECEIPT: Format.ENFORCEMENT, Format.STORED_RECEIPT: Format.STORED_VERSION}
 _FIRST_FIELDS = Format.EPOCH, Format.CAPABILITIES, Format.ENFORCEMENT, Format.AREA
 # The fields that can be pending, in the order in which small reports first send them.
 _FIELDS = tuple(dict.fromkeys([*_FIRST_FIELDS, *sorted([*_STATUS_FIELDS, *DETAILS, *_RECEIPT_FIELDS])]))
@@ -46,6 +48,10 @@ class Protocol3Reporter:
     def repeat_all_fields(self) -> None:
         self._repeat_fields(_FIELDS, CHANGE_REPORT_COUNT)
 
+    def repeat_capabilities(self) -> None:
+        self._repeat_fields([*_STATUS_FIELDS, Format.AREA], CHANGE_REPORT_COUNT)
+        self._repeat_fields([Format.CAPABILITIES], CAPABILITIES_REPORT_COUNT)
+
     def repeat_receipts(self) -> None:
         self._repeat_fields(_RECEIPT_FIELDS, RECEIPT_REPORT_COUNT)
 
@@ -63,7 +69,7 @@ class Protocol3Reporter:
         if max_payload_bytes < MIN_WHOLE_REPORT_LIMIT_BYTES:
             report_format = self._choose_awaited_format(state, now, is_acknowledging, is_hurrying)
             if report_format is None:
-                report_format = self._choose_routine_format(state, was_pending_field_sent)
+                report_format = self._choose_routine_format(state, max_payload_bytes, was_pending_field_sent)
         else:
             report_format = self._choose_large_format(state, is_acknowledging, is_hurrying)
         if report_format not in UNTAGGED_FORMATS:
@@ -93,7 +99,7 @@ class Protocol3Reporter:
             Format.FIRMWARE: state.firmware_version,
             Format.STIMULI: state.stimuli.pulse_count,
             Format.COMMAND_COUNTER: state.command_counter,
-            Format.CONFIGURATION: state.configuration,
+            Format.PUBLIC_KEY_ID: state.public_key_id,
         }
         if values != self._values:
             changed_fields = [field for field, value in values.items() if value != self._values.get(field)]
@@ -137,13 +143,16 @@ class Protocol3Reporter:
         if state.group_progress is None:
             if state.offset:
                 return Format.BRIEF
-            is_routine = state.position and state.containment != Containment.ESCAPED
-            return Format.WIDE_BRIEF if is_routine and not self._pending_counts else Format.WHOLE
+            return Format.WIDE_BRIEF if self._allows_wide_brief(state) else Format.WHOLE
         return (
             Format.GROUP_PROGRESS
             if is_hurrying and state.containment != Containment.ESCAPED
             else Format.WHOLE
         )
+
+    def _allows_wide_brief(self, state: Protocol3Report) -> bool:
+        is_routine = state.position is not None and state.containment != Containment.ESCAPED
+        return is_routine and Format.AREA not in self._pending_counts
 
     def _choose_awaited_format(
         self, state: Protocol3Report, now: float, is_acknowledging: bool, is_hurrying: bool
@@ -160,17 +169,26 @@ class Protocol3Reporter:
             return Format.STORED_RECEIPT if state.stored_receipt else Format.ACTIVE_RECEIPT
         if state.group_progress and is_hurrying and not state.progress.state:
             return Format.GROUP_PROGRESS
+        for receipt_field, version_field in _VERSION_FIELDS.items():
+            sent_count = RECEIPT_REPORT_COUNT - self._pending_counts.get(receipt_field, 0)
+            if sent_count < PROMPT_RECEIPT_COUNT and version_field in self._pending_counts:
+                return receipt_field
         return None
 
-    def _choose_routine_format(self, state: Protocol3Report, was_pending_field_sent: bool) -> Format:
+    def _choose_routine_format(
+        self, state: Protocol3Report, max_payload_bytes: int, was_pending_field_sent: bool
+    ) -> Format:
         assert state.progress
         pending_counts = self._pending_counts
         if pending_counts and not was_pending_field_sent:
             self._was_pending_field_sent = True
             return next(field for field in self._queue if field in pending_counts)
         is_idle = not (state.progress.state or state.group_progress)
-        if is_idle and state.offset and pending_counts.keys().isdisjoint(_STATUS_FIELDS):
-            return Format.BRIEF
+        if is_idle and pending_counts.keys().isdisjoint(_STATUS_FIELDS):
+            if state.offset:
+                return Format.BRIEF
+            if max_payload_bytes >= WIDE_BRIEF_BYTES and self._allows_wide_brief(state):
+                return Format.WIDE_BRIEF
         is_position_next = state.position is not None and self._last_routine_field is Format.ENFORCEMENT
         self._last_routine_field = Format.POSITION if is_position_next else Format.ENFORCEMENT
         return self._last_routine_field
@@ -191,13 +209,9 @@ class Protocol3Reporter:
         fields = [*_STATUS_FIELDS, *(_RECEIPT_FIELDS if has_receipts else ())]
         if report.position:
             fields.append(Format.AREA)
-        for detail, attribute in DETAILS.items():
-            if detail in pending_counts:
-                candidate = structs.replace(report, **{attribute: getattr(state, attribute)})
-                if len(self._seal(candidate)) <= max_payload_bytes:
-                    report = candidate
-                    fields.append(detail)
-        self._count_fields(state, fields)
+        details = select_fitting_details(report, pending_counts, max_payload_bytes)
+        report = structs.replace(report, **{DETAILS[each]: getattr(state, DETAILS[each]) for each in details})
+        self._count_fields(state, fields + details)
 
         def seal_with_receipts(receipts: tuple[Receipt, ...]) -> bytes:
             return self._seal(structs.replace(report, earlier_receipts=receipts))

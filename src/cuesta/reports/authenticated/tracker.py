@@ -287,8 +287,8 @@ class AuthenticatedTracker(Struct, gc=False):
             order.stored_version = source.stored_version
         if source.command_counter is not None:
             order.command_counter = source.command_counter
-        if source.configuration:
-            order.public_key_id = source.configuration.public_key_id
+        if source.public_key_id is not None:
+            order.public_key_id = source.public_key_id
         collar.announced_capabilities = source.capabilities or collar.announced_capabilities
         collar.observation.apply_details(source)
         self._update_status()

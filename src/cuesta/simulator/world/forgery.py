@@ -8,12 +8,6 @@ from random import Random
 from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.fence import MAX_VERSION, NO_FENCE, Assignment, Fence, Point, add_points
 from cuesta.protocol.fragment import HINT_ACKNOWLEDGEMENT_COUNTS, PollHint, TransferPlan, plan_transfer
-from cuesta.protocol.v3.commands import (
-    MAX_COMMAND_COUNTER,
-    SetMembership,
-    SetPublicKey,
-    encode_command,
-)
 from cuesta.protocol.v3.erasure_code import join_fragments
 from cuesta.protocol.v3.group_frames import (
     FRAGMENT_INDEX_COUNT,
@@ -26,7 +20,6 @@ from cuesta.protocol.v3.group_frames import (
 from cuesta.protocol.v3.group_messages import (
     MAX_TAGGED_MEMBER_COUNT,
     GroupMessage,
-    build_command_message,
     build_signed_message,
     build_tagged_message,
     decode_message,
@@ -76,10 +69,9 @@ class Forger:
         attacks: list[Callable[[TransferPlan], list[bytes]]] = [
             self._sign_with_own_key,
             self._tag_with_held_keys,
-            self._forge_command,
         ]
         if self._heard_frames:
-            attacks += self._poison_transfer, self._prompt_receipts
+            attacks += self._poison_transfer, self._poison_finished_id, self._prompt_receipts
         if self._heard_messages:
             attacks += self._reuse_signature, self._replay_message
         return stream.choice(attacks)(plan)
@@ -94,17 +86,6 @@ class Forger:
         key = self._stream.choice((self._key, self.membership.group.key))
         indices = set(range(MAX_TAGGED_MEMBER_COUNT)) - {self.membership.member_index}
         return _list_payloads(build_tagged_message(dict.fromkeys(indices, (key, self._dev_eui)), plan))
-
-    def _forge_command(self, plan: TransferPlan) -> list[bytes]:
-        """Replay the copy's own set-up, dissolve the group, or install the copy's public key and use it."""
-        signing_key, group = self._signing_key, self.membership.group
-        command = SetMembership(self._stream.choice((self.membership, None)))
-        message = build_command_message(signing_key, group, _ALL_MEMBERS, MAX_COMMAND_COUNTER, command)
-        if self._stream.random() < 0.5:
-            return _list_payloads(message)
-        body = encode_command(MAX_COMMAND_COUNTER, SetPublicKey(signing_key.public_key))
-        message = encode_message(decode_message(message)._replace(body=body))
-        return _list_payloads(message) + self._sign_with_own_key(plan)
 
     def _reuse_signature(self, plan: TransferPlan) -> list[bytes]:
         """Keep a real signature or real tags, and change the body, the version or the members."""
@@ -121,7 +102,7 @@ class Forger:
         return _list_payloads(encode_message(self._stream.choice(changed_messages)))
 
     def _replay_message(self, _: TransferPlan) -> list[bytes]:
-        """The message can be an outdated fence or set-up."""
+        """The message can be an outdated fence."""
         return _list_payloads(encode_message(self._stream.choice(self._heard_messages)))
 
     def _poison_transfer(self, _: TransferPlan) -> list[bytes]:
@@ -130,6 +111,13 @@ class Forger:
         index = max(set(range(FRAGMENT_INDEX_COUNT)).difference(self._heard_frames), default=0)
         data = self._stream.randbytes(len(frame.data))
         return [encode_group_frame(frame._replace(fragment_index=index, data=data))]
+
+    def _poison_finished_id(self, plan: TransferPlan) -> list[bytes]:
+        """Under the id of the backend's latest message, send one that names a single other index."""
+        frame = next(iter(self._heard_frames.values()))
+        index = (self.membership.member_index + MAX_MEMBER_COUNT // 2) % MAX_MEMBER_COUNT
+        message = build_tagged_message({index: (self._key, self._dev_eui)}, plan)
+        return [encode_group_frame(GroupFrame(frame.message_id, 1, 0, _HURRYING_HINT, 0, message))]
 
     def _prompt_receipts(self, _: TransferPlan) -> list[bytes]:
         message_id = next(iter(self._heard_frames.values())).message_id
