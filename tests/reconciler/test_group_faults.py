@@ -82,7 +82,7 @@ def test_members_leave_a_retired_group_although_the_network_refuses_new_sessions
 
 def test_members_leave_a_retired_group_although_the_owner_keeps_changing(herd):
     herd.reconciler.groups.update_groups(RanchGroups((), 0))
-    for time_s in range(SETTLED_S + 450, 0, 450):
+    for time_s in range(SETTLED_S + 300, 0, 300):
         herd.change_owner()
         herd.run.advance(time_s)
     assert not any(herd.list_labels())
@@ -90,7 +90,7 @@ def test_members_leave_a_retired_group_although_the_owner_keeps_changing(herd):
 
 def test_unicast_delivers_while_no_owner_lasts_long_enough_to_form_groups():
     herd = Herd()
-    for time_s in range(-7000, 0, 450):
+    for time_s in range(-7000, 0, 300):
         herd.run.advance(time_s)
         herd.change_owner()
     assert herd.deliver_edit().latency_s.max < 3600

@@ -17,7 +17,7 @@ from cuesta.protocol.shared_key_groups import build_leave_payload
 from cuesta.protocol.v3.bursts import BURST_SLOT_DURATIONS_MS, MAX_LISTEN_DELAY_MS, ROUNDS_PER_CYCLE
 from cuesta.protocol.v3.collar import Protocol3Collar
 from cuesta.protocol.v3.group_frames import divide_message
-from cuesta.reconciler.groups.burst_layout import BurstLayout
+from cuesta.reconciler.groups.burst_layout import BurstLayout, SlotPlan
 from cuesta.reconciler.groups.demand import GroupDemand
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.reconciler.settings import DeliverySettings
@@ -302,14 +302,19 @@ def test_silent_collar_with_a_pending_fence_does_not_block_the_setups():
     assert all(collar.status.has_heard_group for collar in herd.collars)
 
 
+@pytest.mark.parametrize(("channel_count", "is_compact"), [(3, False), (3, True), (8, False)])
 @pytest.mark.parametrize("spreading_factor", range(7, 13))
-def test_bursts_end_within_the_listening_limit_and_do_not_overlap(spreading_factor):
+def test_bursts_end_within_the_listening_limit_and_do_not_overlap(
+    spreading_factor, channel_count, is_compact
+):
     layout = BurstLayout(DeliverySettings())
     schedules = []
     random = Random(1)
-    member_count = layout.get_max_member_count(spreading_factor)
+    plan = SlotPlan(spreading_factor, channel_count, is_compact)
+    member_count = layout.get_max_member_count(plan)
     for _ in range(30):
-        schedule = layout.build_schedule(spreading_factor, member_count)
+        schedule = layout.build_schedule(plan, member_count)
+        assert schedule.members_per_slot <= channel_count
         assert schedule.window_offset_ms + schedule.window_spacing_ms <= MAX_LISTEN_DELAY_MS
         schedules.append(layout.place_burst(schedule, schedules, schedules[-3:], random))
     burst_ms = schedule.get_slot_offset_ms(member_count - 1) + schedule.slot_ms

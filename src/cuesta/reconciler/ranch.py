@@ -475,8 +475,10 @@ class RanchReconciler:
             is_urgent = collar.record.is_escaped
             if self._dispatcher.offer_idle_payload(collar, uplink, challenge, is_urgent=is_urgent):
                 return
-        elif collar.is_protocol_3 and self._offer_command(
-            collar, uplink, now, may_skip_delivery=not delivery
+        elif (
+            collar.is_protocol_3
+            and (not setup or collar.record.is_key_rotation_pending)  # A set-up needs the new key first.
+            and self._offer_command(collar, uplink, now, may_skip_delivery=not delivery)
         ):
             return
         elif setup and self._dispatcher.offer_idle_payload(collar, uplink, setup):

@@ -95,11 +95,13 @@ class Gateway:
         return self.pending_fragment_count * self.duty_cycle_interval_s.value > _LONG_BACKLOG_S
 
     def is_idle(self, sub_band: SubBand, time: float) -> bool:
-        """Return whether a downlink that is no fragment would leave enough capacity for a sudden edit."""
+        """Return whether a downlink that is no fragment would leave enough capacity for a sudden edit.
+
+        It may use every slot of a minute, because that limit delays an edit by at most a minute.
+        """
         account = self.get_account(sub_band)
         return (
             time - self.fragment_needed_at > MINUTE_S
-            and self.schedule.count_busiest_minute(time) < _IDLE_SHARE * self.downlink_limit
             and account.get_used_s(time) < _IDLE_SHARE * account.allowance_s
         )
 

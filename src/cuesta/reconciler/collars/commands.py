@@ -6,6 +6,7 @@ A command is repeated until a report shows its result, so no record of sending i
 from cuesta.domain.collar_keys import MAX_LOST_ROTATION_COUNT
 from cuesta.protocol.fragment import NO_HINT, Fragment, encode_fragment
 from cuesta.protocol.v3.commands import (
+    CAPABILITIES_REQUEST_DATA,
     COMMAND_TRANSFER,
     STATE_REQUEST_DATA,
     Command,
@@ -17,9 +18,11 @@ from cuesta.reconciler.collars.state import CollarState
 from cuesta.reports.trackers import get_authenticated_tracker
 
 _STATE_REQUEST = encode_fragment(Fragment(COMMAND_TRANSFER, 0, NO_HINT, STATE_REQUEST_DATA))
+_CAPABILITIES_REQUEST = encode_fragment(Fragment(COMMAND_TRANSFER, 0, NO_HINT, CAPABILITIES_REQUEST_DATA))
 # The pause doubles with each attempt, so that a deaf collar costs little airtime.
 _FIRST_PAUSE_S = 120.0
 _MAX_PAUSE_S = 3600.0
+_MIN_SLOW_SPREADING_FACTOR = 11  # The whole state then takes over a second of airtime.
 
 
 def choose_command_payload(collar: CollarState, now: float, blocks_fence: bool) -> bytes | None:
@@ -41,12 +44,14 @@ def choose_command_payload(collar: CollarState, now: float, blocks_fence: bool) 
     if now < collar.command_due_at and not (blocks_fence and command is None):
         return None
     if command is None:
-        return _STATE_REQUEST
+        # A wrong tag can be due to an unknown epoch, which only the whole state has.
+        is_short = collar.spreading_factor >= _MIN_SLOW_SPREADING_FACTOR and not tracker.rejection
+        return _CAPABILITIES_REQUEST if is_short and not collar.announced_capabilities else _STATE_REQUEST
     return build_command_payload(record.key, record.dev_eui, collar.take_command_counter(now), command)
 
 
 def record_command(collar: CollarState, payload: bytes, now: float) -> None:
-    if payload is _STATE_REQUEST and (tracker := get_authenticated_tracker(collar)):
+    if payload in (_STATE_REQUEST, _CAPABILITIES_REQUEST) and (tracker := get_authenticated_tracker(collar)):
         tracker.record_state_request()
     collar.command_pause_s = min(2 * collar.command_pause_s or _FIRST_PAUSE_S, _MAX_PAUSE_S)
     collar.command_due_at = now + collar.command_pause_s

@@ -7,30 +7,38 @@ from collections.abc import Sequence
 from functools import lru_cache
 from math import ceil
 from random import Random
+from typing import NamedTuple
 
 from msgspec import structs
 
 from cuesta.lorawan.regions import RX2_OFFSET_S
 from cuesta.protocol.v3.bursts import (
-    BURST_SLOT_DURATIONS_MS,
     CYCLE_MS,
     MAX_LISTEN_DELAY_MS,
     ROUND_MS,
     BurstSchedule,
+    get_slot_ms,
 )
-from cuesta.protocol.v3.membership import SEED_BITS, TIME_UNIT_MS
+from cuesta.protocol.v3.membership import MAX_MEMBER_COUNT, SEED_BITS, TIME_UNIT_MS
 from cuesta.reconciler.settings import DeliverySettings
 
-MAX_MEMBER_COUNT = 64
 WINDOW_COUNT = 2  # The second window repeats a first fragment through another gateway.
 WINDOW_SPACING_MS = 1200  # The Things Stack needs more than a second between the frames of one session.
-MAX_MEMBERS_PER_SLOT = 3  # Every region has at least three uplink channels.
+MIN_CHANNEL_COUNT = 3  # Every region has this many uplink channels.
+MAX_MEMBERS_PER_SLOT = 6  # A gateway has eight demodulators.
 MAX_FRAME_DURATION_MS = 700  # This is the longest airtime of a group frame.
 
 _RX2_TIMEOUT_MS = 400  # An empty RX2 window has closed after this time at any data rate.
 _SPARE_FACTOR = 1.1  # A burst has room for a few later members, such as replaced collars.
+_MEDIUM_MEMBER_COUNT = 64
 _MIN_PHASE_STEP_MS = 2000
 _TRANSFER_ROUND_COUNT = 4  # A typical transfer has three fragments and an acknowledgement.
+
+
+class SlotPlan(NamedTuple):
+    spreading_factor: int  # That of the slowest member
+    channel_count: int = MIN_CHANNEL_COUNT
+    is_compact: bool = False
 
 
 class BurstLayout:
@@ -40,26 +48,28 @@ class BurstLayout:
         self._pause_ms = round(1000 * (rx1_delay_s + RX2_OFFSET_S)) + _RX2_TIMEOUT_MS
         self._max_burst_ms = MAX_LISTEN_DELAY_MS - self._pause_ms - (WINDOW_COUNT - 1) * WINDOW_SPACING_MS
 
-    def get_max_member_count(self, spreading_factor: int) -> int:
-        """Return how many members fit in a burst whose slowest member uses `spreading_factor`."""
-        return min(self._get_max_slot_count(spreading_factor) * MAX_MEMBERS_PER_SLOT, MAX_MEMBER_COUNT)
+    def get_max_member_count(self, plan: SlotPlan) -> int:
+        members_per_slot = min(plan.channel_count, MAX_MEMBERS_PER_SLOT)
+        return min(self._get_max_slot_count(plan) * members_per_slot, MAX_MEMBER_COUNT)
 
-    def build_schedule(self, spreading_factor: int, member_count: int) -> BurstSchedule:
+    def build_schedule(self, plan: SlotPlan, member_count: int) -> BurstSchedule:
         """Return a schedule that still needs `place_burst`."""
-        # A small group fills its slots like a large one, so that it takes no more of the cycle than it needs.
-        members_per_slot = ceil(
-            self.get_max_member_count(spreading_factor) / self._get_max_slot_count(spreading_factor)
-        )
-        capacity = min(ceil(member_count * _SPARE_FACTOR) + 1, self.get_max_member_count(spreading_factor))
-        burst_ms = ceil(capacity / members_per_slot) * BURST_SLOT_DURATIONS_MS[spreading_factor]
+        capacity = min(ceil(member_count * _SPARE_FACTOR) + 1, self.get_max_member_count(plan))
+        # A small group fills its slots like a medium one, so that it takes little of the cycle. Fuller slots
+        # would hinder unicast, which answers only two uplinks of a slot through one gateway.
+        slot_count = self._get_max_slot_count(plan)
+        medium_count = min(_MEDIUM_MEMBER_COUNT, MIN_CHANNEL_COUNT * slot_count)
+        members_per_slot = ceil(max(capacity, medium_count) / slot_count)
+        burst_ms = ceil(capacity / members_per_slot) * get_slot_ms(plan.spreading_factor, plan.is_compact)
         return BurstSchedule(
             seed=0,
             phase_ms=0,
-            slot_spreading_factor=spreading_factor,
+            slot_spreading_factor=plan.spreading_factor,
             members_per_slot=members_per_slot,
             window_offset_ms=ceil(burst_ms / TIME_UNIT_MS) * TIME_UNIT_MS + self._pause_ms,
             window_spacing_ms=WINDOW_SPACING_MS,
             window_count=WINDOW_COUNT,
+            is_compact=plan.is_compact,
         )
 
     def get_capacity(self, schedule: BurstSchedule) -> int:
@@ -107,16 +117,15 @@ class BurstLayout:
         random.shuffle(phases_ms)
         phase_ms = min(phases_ms, key=compute_cost)
         if compute_cost(phase_ms)[0]:
-            seed = random.getrandbits(
-                SEED_BITS
-            )  # With one seed, the same collars would collide in every cycle.
+            # With one seed, the same collars would collide in every cycle.
+            seed = random.getrandbits(SEED_BITS)
         return structs.replace(schedule, seed=seed, phase_ms=phase_ms)
 
     def _build_polling_mask(self, schedule: BurstSchedule, phase_ms: int) -> int:
         return _build_rounds_mask(phase_ms, self._get_burst_ms(schedule))
 
-    def _get_max_slot_count(self, spreading_factor: int) -> int:
-        return max(self._max_burst_ms // BURST_SLOT_DURATIONS_MS[spreading_factor], 0)
+    def _get_max_slot_count(self, plan: SlotPlan) -> int:
+        return max(self._max_burst_ms // get_slot_ms(plan.spreading_factor, plan.is_compact), 0)
 
     def _get_burst_ms(self, schedule: BurstSchedule) -> int:
         return max(schedule.window_offset_ms - self._pause_ms, TIME_UNIT_MS)

@@ -32,7 +32,7 @@ KEEP_ALIVE_PAYLOAD = bytes(1)  # A collar ignores it, because it is too short fo
 
 # Groups are formed this long after a collar without one was heard. By then, the rest of its herd has been
 # heard too.
-_FORMATION_DELAY_S = 2.1 * CYCLE_S
+_FORMATION_DELAY_S = 1.1 * CYCLE_S
 _REVIEW_INTERVAL_S = 3600.0
 _RETRY_INTERVAL_S = 120.0
 # A member leaves after this time without coverage, because unicast is slower for collars in bursts.
@@ -104,13 +104,16 @@ class GroupCoordinator:
         if member := self.roster.find_joined_member(collar):
             self._trials.apply_report(member, collar, now)
             if not member.has_heard_group(collar):
-                self._start_sender(self.roster.get_state(member), now)
+                if self.roster.is_test_due(state := self.roster.get_state(member), now):
+                    self._start_sender(state, now)
             elif collar.group_progress and not collar.group_progress.missing_count:
                 self.roster.get_state(member).may_have_forger = True
         return self._select_setup(collar, now)
 
     def record_setup(self, dev_eui: str, now: float) -> None:
         self._enrollment.record_attempt(dev_eui, now)
+        if member := self.roster.members.get(dev_eui):
+            self.roster.get_state(member).setup_at = now
 
     def needs_keep_alive(self, collar: CollarState, now: float) -> bool:
         """Return whether a downlink to `collar` would keep its best gateway able to time group frames."""

@@ -14,8 +14,9 @@ from cuesta.protocol.tags import KEY_BYTES
 from cuesta.protocol.v3.bursts import BURST_SLOT_DURATIONS_MS
 from cuesta.protocol.v3.membership import LABEL_BITS, Group
 from cuesta.reconciler.collars.state import CollarState
-from cuesta.reconciler.groups.burst_layout import BurstLayout
+from cuesta.reconciler.groups.burst_layout import BurstLayout, SlotPlan
 from cuesta.reconciler.groups.coverage import GroupLinks
+from cuesta.reconciler.groups.herd_channels import HerdChannels
 from cuesta.reconciler.groups.roster import GroupState, Roster
 from cuesta.reconciler.links.windows import Window
 from cuesta.reconciler.settings import DeliverySettings
@@ -40,7 +41,7 @@ class _Partition(NamedTuple):
 
     collars: list[CollarState]
     capacity: int
-    slot_spreading_factor: int
+    slot_plan: SlotPlan
     window: Window
     tolerance_ms: int
 
@@ -64,7 +65,7 @@ class Formation:
             and self.is_on_network(collar)
             and collar.has_reliable_clock
             and collar.spreading_factor in BURST_SLOT_DURATIONS_MS
-            and self._layout.get_max_member_count(collar.spreading_factor)
+            and self._layout.get_max_member_count(SlotPlan(collar.spreading_factor))
             and self._links.is_covered(collar, now)
         )
 
@@ -196,7 +197,10 @@ class Formation:
     ) -> _Steps[list[GroupRecord]]:
         if not any(ungrouped_by_herd.values()):
             return []
-        gateway_ids = yield from self._collect_gateway_ids()
+        channels = HerdChannels()
+        for collars in self._list_collar_batches():
+            channels.add_collars(collars)
+            yield
         new_records: list[GroupRecord] = []
         for herd_collars in ungrouped_by_herd.values():
             yield
@@ -206,11 +210,11 @@ class Formation:
             batch = list(islice(candidates, _MAX_BATCH_COLLAR_COUNT))
             unheard_count = sum(collar.may_announce_capabilities for collar in herd_collars)
             growth_factor = 1 + min(unheard_count / max(len(batch), 1), _MAX_GROWTH)
-            for partition in list(self._partition_herd(batch, growth_factor, now)):
+            for partition in list(self._partition_herd(batch, growth_factor, channels, now)):
                 yield
                 collars = partition.collars
                 record = GroupRecord(
-                    group=self._create_group(partition, kept_records + new_records, gateway_ids, random),
+                    group=self._create_group(partition, kept_records + new_records, channels, random),
                     dev_euis=tuple(collar.record.dev_eui for collar in collars),
                     key_digests=_compute_key_digests(collars),
                     queue_address=self.queue_address,
@@ -241,7 +245,7 @@ class Formation:
         return ungrouped_by_herd
 
     def _partition_herd(
-        self, collars: list[CollarState], growth_factor: float, now: float
+        self, collars: list[CollarState], growth_factor: float, channels: HerdChannels, now: float
     ) -> Iterator[_Partition]:
         """Yield the fewest groups of similar size that each share a gateway."""
         while covered := self._links.build_coverage(collars, now).select_best_covered():
@@ -249,41 +253,33 @@ class Formation:
             collars = [collar for collar in collars if collar.record.dev_eui not in covered_dev_euis]
             covered.sort(key=lambda collar: -collar.spreading_factor)
             while covered:
-                max_member_count = self._layout.get_max_member_count(covered[0].spreading_factor)
+                slot_plan = channels.plan_slots(covered[0].record.herd_id, covered[0].spreading_factor)
+                max_member_count = self._layout.get_max_member_count(slot_plan)
                 group_count = ceil(growth_factor * len(covered) / max_member_count)
                 member_count = ceil(len(covered) / group_count)
                 members, covered = covered[:member_count], covered[member_count:]
                 capacity = ceil(growth_factor * member_count)
                 window = self._links.select_window(members)
                 tolerance_ms = self._links.select_tolerance_ms(members, window, now)
-                yield _Partition(members, capacity, members[0].spreading_factor, window, tolerance_ms)
-
-    def _collect_gateway_ids(self) -> _Steps[dict[str, set[str]]]:
-        """Return the gateways that hear each herd, by herd id."""
-        gateway_ids: dict[str, set[str]] = defaultdict(set)
-        for collars in self._list_collar_batches():
-            for collar in collars:
-                gateway_ids[collar.record.herd_id].update(each.gateway_id for each in collar.receptions)
-            yield
-        return gateway_ids
+                yield _Partition(members, capacity, slot_plan, window, tolerance_ms)
 
     def _create_group(
         self,
         partition: _Partition,
         other_records: list[GroupRecord],
-        gateway_ids: dict[str, set[str]],
+        channels: HerdChannels,
         random: Random,
     ) -> Group:
-        collars, capacity, spreading_factor, window, tolerance_ms = partition
+        collars, capacity, slot_plan, window, tolerance_ms = partition
         herd_id = collars[0].record.herd_id
         neighbour_schedules, herd_schedules = [], []
         for record in other_records:
             other_herd_id = next((collar.record.herd_id for collar in self._iterate_collars(record)), "")
-            if not gateway_ids[herd_id].isdisjoint(gateway_ids[other_herd_id]):
+            if channels.share_gateway(herd_id, other_herd_id):
                 neighbour_schedules.append(record.group.schedule)
             if other_herd_id == herd_id:
                 herd_schedules.append(record.group.schedule)
-        schedule = self._layout.build_schedule(spreading_factor, capacity)
+        schedule = self._layout.build_schedule(slot_plan, capacity)
         schedule = self._layout.place_burst(schedule, neighbour_schedules, herd_schedules, random)
         return Group(
             label=self._choose_label(collars, random),

@@ -15,6 +15,7 @@ from cuesta.reconciler.downlinks.machine import Downlink
 from cuesta.reconciler.groups.sessions import GroupSessions
 
 CYCLE_S = CYCLE_MS / 1000
+_TEST_DELAY_S = 2 * CYCLE_S
 
 
 class Member(Struct, gc=False):
@@ -53,6 +54,7 @@ class GroupState:
     sessions: GroupSessions
     members: list[Member] = field(default_factory=list)
     may_have_forger: bool = False  # A member has reported a failed message, or one that no node has sent.
+    setup_at: float = 0.0  # The time of the latest set-up for one of its members
 
     @property
     def group(self) -> Group:
@@ -97,6 +99,12 @@ class Roster:
     def is_replaced(self, state: GroupState) -> bool:
         """Return whether all members that are still in the ranch have a newer group."""
         return all(self.members[member.dev_eui] is not member for member, _ in self.iterate_collars(state))
+
+    def is_test_due(self, state: GroupState, now: float) -> bool:
+        """Once a member has heard the group, one frame tests all later ones when the set-ups have ended."""
+        return now > state.setup_at + _TEST_DELAY_S or not any(
+            member.has_heard_group(collar) for member, collar in self.iterate_collars(state)
+        )
 
     def get_state(self, member: Member) -> GroupState:
         return self.groups[member.membership.group.address]
