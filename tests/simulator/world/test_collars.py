@@ -72,6 +72,14 @@ def test_collar_polls_during_a_transfer_and_once_more_to_acknowledge():
     assert result.edits[0].assignments[0].fragment_count == 2
 
 
+def test_fragment_count_is_that_of_the_shortest_body():
+    driver = create_driver(ONE_COLLAR)
+    (assignment,) = driver.run_rollout().edits[0].assignments
+    for fragment_count in (5, 0):  # A raw body, and a due notice
+        driver.cell.rollout.record_fragment(assignment.dev_eui, 1, fragment_count, is_multicast=False)
+    assert driver.cell.get_result().edits[0].assignments[0].fragment_count == 2
+
+
 @pytest.mark.parametrize(
     ("path_loss_db", "spreading_factor"), [(132, 7), (133, 8), (141, 10), (144, 12), (150, 12)]
 )

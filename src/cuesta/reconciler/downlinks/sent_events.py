@@ -13,6 +13,7 @@ _MISS_RATIO_WEIGHT = 0.25  # Three misses in a row take the ratio above one half
 _DELAYED_MISS_RATIO_WEIGHT = 0.1
 # The decay applies for each undelayed item, so that about one item in 50 is delayed again.
 _DELAYED_MISS_RATIO_DECAY = 0.998
+_MAX_RELEASE_CREDIT = 30
 
 
 class SentEvents:
@@ -23,6 +24,9 @@ class SentEvents:
         # the enqueues, and so prolong the overload (journal/overload.md).
         self.may_be_refused = False
         self._settings = settings
+        # Each sent event lets one unsent item release its slot. A server that sends nothing can be overloaded
+        # by its queued items, which it retries at every uplink (journal/busy-downlink-consumer.md).
+        self._release_credit = _MAX_RELEASE_CREDIT
         self._has_sent_delayed_item = False
         self._miss_ratio = self._delayed_miss_ratio = 0.0
         # Until this time, enqueues are assumed to be late. Each further miss doubles the period.
@@ -37,6 +41,10 @@ class SentEvents:
     def are_delayed_items_sent(self) -> bool:
         """Return whether an item that is enqueued after RX1 usually leaves in RX2."""
         return self.are_enabled and self._delayed_miss_ratio < 0.5
+
+    def record_event(self) -> None:
+        self.are_enabled = True
+        self._release_credit = min(self._release_credit + 1, _MAX_RELEASE_CREDIT)
 
     def record_windows(self, time: float, is_sent: bool, is_delayed: bool) -> None:
         """Record whether an item was sent in the windows for which it was enqueued."""
@@ -65,7 +73,10 @@ class SentEvents:
         if not reservation.is_delayed or self._has_sent_delayed_item:
             self.learn_limits(reservation.candidates, reservation.transmissions[0].start, is_sent=False)
         # One wrongly released slot makes the following predictions wrong too (journal/gateway-prediction.md).
-        return Signal.TIMED_OUT_UNSENT if self.are_enqueues_late else Signal.TIMED_OUT
+        if not (self.are_enqueues_late and self._release_credit):
+            return Signal.TIMED_OUT
+        self._release_credit -= 1
+        return Signal.TIMED_OUT_UNSENT
 
     def learn_limits(self, gateways: Sequence[Gateway], time: float, is_sent: bool) -> None:
         """Record whether one of `gateways` sent a frame. A server that draws one has not tried the others."""

@@ -42,7 +42,7 @@ class ServerEvents:
 
     def record_sent(self, collar: CollarState, event: DownlinkSent, now: float) -> bool:
         """Return whether `event` is that of a downlink of this node."""
-        self._sent_events.are_enabled = True
+        self._sent_events.record_event()
         if event.gateway_id:
             self._gateways[event.gateway_id].is_sender = True
         if not event.is_own(PORT):

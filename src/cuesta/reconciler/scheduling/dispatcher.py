@@ -13,7 +13,7 @@ from cuesta.protocol.report import TransferState
 from cuesta.reconciler.airtime.gateways import SAMPLE_LIMIT, RanchGateways
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.answers import Answer
-from cuesta.reconciler.downlinks.machine import FragmentKey
+from cuesta.reconciler.downlinks.machine import Downlink, FragmentKey
 from cuesta.reconciler.downlinks.tracker import DownlinkTracker
 from cuesta.reconciler.links.routes import MAX_RX2_WEBHOOK_AGE_S, list_candidates
 from cuesta.reconciler.links.windows import Window, compute_duty_cycle_rate, list_windows
@@ -26,6 +26,9 @@ from cuesta.reconciler.transfers.delivery import Delivery
 from cuesta.reconciler.transfers.target_selection import select_target
 
 _MIN_WAITING_MOVE_LEAD_S = 3600.0
+# This many downlinks that are no fragments may await their sent events.
+_MIN_IDLE_WINDOW = 3
+_IDLE_WINDOW_PER_GATEWAY = 0.5
 
 _MAX_OWNER_OVERLAP_S = 60.0  # This includes a failover of the database.
 
@@ -42,6 +45,7 @@ class Dispatcher:
             SchedulerName.WINDOW: WindowScheduler(),
         }[server.settings.scheduler]
         self._first_uplink_at = inf
+        self._idle_downlinks: list[Downlink] = []  # They are no fragments, and may await their sent events.
 
     def select_server(self, server: ServerModel) -> None:
         self._settings, self.router, self.answers = server.settings, server.router, server.answers
@@ -144,7 +148,23 @@ class Dispatcher:
         is_idle = all(
             route.gateway.is_idle(answer.windows[-1].sub_band, route.start) for route in answer.routes
         )
-        return bool(answer.routes) and (is_idle or is_urgent) and self.answers.add_downlink(answer, payload)
+        if not (answer.routes and (is_urgent or (is_idle and self._has_idle_window(collar.uplink_at)))):
+            return False
+        is_added = self.answers.add_downlink(answer, payload)
+        if is_added and not self._settings.profile.can_expire_items:
+            self._idle_downlinks += self._tracker.get_queue(uplink.dev_eui).downlinks[-1:]
+        return is_added
+
+    def _has_idle_window(self, now: float) -> bool:
+        """The Things Stack schedules one item at a time, and keeps retrying those for which it was late."""
+        sent_events = self._tracker.sent_events
+        self._idle_downlinks = [
+            each for each in self._idle_downlinks if each.sent_timestamp is None and now < each.timeout_at
+        ]
+        max_count = _MIN_IDLE_WINDOW + self.gateways.heard_count * _IDLE_WINDOW_PER_GATEWAY
+        if sent_events.are_enqueues_late:
+            max_count = 1
+        return not sent_events.are_enabled or len(self._idle_downlinks) < max_count
 
     def limit_payload(self, delivery: Delivery, windows: Sequence[Window]) -> None:
         collar = delivery.collar

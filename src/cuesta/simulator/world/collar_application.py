@@ -12,7 +12,10 @@ from cuesta.lorawan.regions import MIN_PAYLOAD_LIMIT_BYTES
 from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.flash import Flash
 from cuesta.protocol.fragment import PORT, decode_fragment
+from cuesta.protocol.move_list import DUE_NOTICE_PREFIX
+from cuesta.protocol.tags import TAG_BYTES
 from cuesta.protocol.v3.collar import Protocol3Collar
+from cuesta.protocol.v3.group_messages import COMPLETION_PREFIX
 from cuesta.simulator.world.animal_monitor import AnimalMonitor
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.faulty_payloads import draw_faulty_payload
@@ -26,6 +29,8 @@ from cuesta.simulator.world.report_reader import ReportReader, ReportReading
 
 DAY_S = 86_400
 BATTERY_RANGE_PERCENT = (55, 100)
+
+_PREFIXES_WITHOUT_BODY = COMPLETION_PREFIX, DUE_NOTICE_PREFIX
 
 
 class CollarApplication:
@@ -107,8 +112,10 @@ class CollarApplication:
         if payload.port != PORT:
             return
         with suppress(DecodeError):
-            transfer = decode_fragment(payload.data).transfer
-            self._record_fragment(transfer.version, transfer.fragment_count, is_multicast=False)
+            fragment = decode_fragment(payload.data)
+            transfer = fragment.transfer
+            has_body = transfer.fragment_count > 1 or fragment.data[:-TAG_BYTES] not in _PREFIXES_WITHOUT_BODY
+            self._record_fragment(transfer.version, transfer.fragment_count * has_body, is_multicast=False)
         self._gps.take_handover_fixes(self._events.time_s)
         self.firmware.receive_downlink(payload.data, self._context.epoch + self._events.time_s)
         self._observe_downlink()

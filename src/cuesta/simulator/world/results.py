@@ -23,7 +23,7 @@ class AssignmentResult(Struct, frozen=True, gc=False):
     # At this time, the backend ingested the acknowledgement of storage or of activation.
     delivered_at_s: float
     enforced_at_s: float
-    fragment_count: int  # This is 0 if the collar received no fragment of this version.
+    fragment_count: int  # That of the version's shortest body, or 0 if the collar received none.
     first_uplink_s: float  # This is the phase of the collar's idle reports.
     spreading_factor: int  # This is the spreading factor at the start of the run.
     is_protocol_1: bool = False

@@ -178,10 +178,12 @@ class RolloutTracker:
             collar.has_groups = has_groups
 
     def record_fragment(self, dev_eui: str, version: int, fragment_count: int, *, is_multicast: bool) -> None:
-        """`fragment_count` is that of the body by unicast."""
+        """`fragment_count` is that of the body by unicast, or 0 for a mere checksum or due notice."""
         collar = self._collars[dev_eui]
-        # The last fragment may bring only a checksum or a due notice.
-        collar.fragment_counts[version] = max(collar.fragment_counts.get(version, 0), fragment_count)
+        if fragment_count:  # A lower bound needs the shortest of the bodies that the backend has tried.
+            collar.fragment_counts[version] = min(
+                collar.fragment_counts.get(version, fragment_count), fragment_count
+            )
         collar.started.raise_version(version, self._events.time_s)
         self.record_outcome(dev_eui, UplinkOutcome.FRAGMENT_RECEIVED)
         if is_multicast and version not in collar.group_versions:
