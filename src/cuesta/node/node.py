@@ -5,10 +5,8 @@ its ranches to its peers before it closes the port, so a restart fails no reques
 """
 
 import asyncio
-import random
 import zlib
 from contextlib import suppress
-from functools import partial
 
 from cuesta.api.load_balancers import STAMP_PROCEDURE, LoadBalancers, Stamp
 from cuesta.domain.clock import Clock
@@ -26,8 +24,10 @@ from cuesta.node.gateways.maintenance import GatewayMaintenance
 from cuesta.node.inbound import InboundConnections
 from cuesta.node.membership import coordinator
 from cuesta.node.membership.cold_start import ColdStart
-from cuesta.node.membership.dependencies import DATABASE, PROBE_INTERVAL_S, Dependencies
+from cuesta.node.membership.dependencies import DATABASE
+from cuesta.node.membership.health import NodeHealth
 from cuesta.node.membership.ownership import Ownership
+from cuesta.node.membership.registration import Registration
 from cuesta.node.networks.relay import RELAY_PROCEDURE, Relay
 from cuesta.node.networks.table import NetworkTable
 from cuesta.node.observability.gauges import StateCollector, WebhookCollector
@@ -59,7 +59,7 @@ from cuesta.service.overload import (
     SILENCE_TIMEOUT_S,
     TICK_INTERVAL_S,
 )
-from cuesta.service.runtime.clock import MEASUREMENT_INTERVAL_S, VerifiedClock
+from cuesta.service.runtime.clock import VerifiedClock
 from cuesta.service.runtime.loop_monitor import LoopMonitor
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.service.settings import AcceptedTokens, NodeSettings
@@ -69,24 +69,15 @@ from cuesta.service.webhooks.priorities import Classifier
 from cuesta.service.webhooks.sources import SOURCES_PROCEDURE, WebhookSources
 from cuesta.service.webhooks.webhook import Webhook
 from cuesta.storage.connection.database import Database
-from cuesta.storage.connection.nodes import (
-    list_nodes,
-    register_node,
-    remove_node,
-    terminate_abandoned_sessions,
-)
 from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.maintenance.schema import list_migration_ids
 from cuesta.storage.networks.records import NETWORKS_CHANGE_ID
 from cuesta.storage.ranches.ranch_records import list_ranch_ids
 
-REGISTRATION_INTERVAL_S = 5.0
-REGISTRATION_LIFETIME_S = 3600.0  # A failed node is listed as down for this long, and is then forgotten.
 STARTUP_RETRY_INTERVAL_S = 0.2
 SHUTDOWN_WRITE_TIMEOUT_S = 2.0
 # A node of another schema version does not answer this path, so nothing is forwarded to it.
 PEER_PATH = f"/internal/schema-{zlib.crc32(' '.join(list_migration_ids()).encode()):08x}/peer"
-_SESSION_CHECKER_COUNT = 4  # About this many nodes look for abandoned sessions in each interval.
 _CONNECT_PROCEDURE = "connect_peer"
 _USED_RANCHES_PROCEDURE = "list_recently_used"
 
@@ -100,12 +91,11 @@ class Node:
         self.clock = VerifiedClock(clock)
         self.is_serving = False
         self.metrics = metrics = Metrics()
-        self._is_registered = self._is_draining = self._has_clock_fault = False
+        self._is_draining = False
         self.database = database = Database(settings.database_url, DELIVERY_POOL_SIZE)
         self.tasks = tasks = BackgroundTasks(metrics.registry)
         self.networks = networks = NetworkTable(build_default_network(settings), settings.fleet_key)
         self.network_server = NetworkServer(networks, tasks, metrics, self.clock)
-        self.dependencies = Dependencies(tasks)
         self._store_monitor = StoreMonitor(database, settings, metrics)
         self._ownership = ownership = Ownership(settings.node_address)
         self._cold_start = ColdStart()
@@ -137,6 +127,17 @@ class Node:
         self._loop_monitor = LoopMonitor(
             self._admission.queue, self.connections.is_shedding, self._recover_from_pause
         )
+        self._health = NodeHealth(
+            database,
+            self.network_server,
+            ownership,
+            peers,
+            self._loop_monitor,
+            tasks,
+            self.clock,
+            self.update_owners,
+        )
+        self._registration = Registration(database, settings.node_address, peers, tasks)
         self.get_latest_pause = self._loop_monitor.get_latest_pause
         self.live_view = OwnerView(ownership, ranches, peers, self.get_status, self._loop_monitor, clock)
         self._coordinator = coordinator.Coordinator(database, ownership, ranches, peers, self._loop_monitor)
@@ -226,15 +227,11 @@ class Node:
         add_procedure(RANCH_VIEW_PROCEDURE, RanchQuery, self.live_view.build_ranch_view)
         add_procedure(SURVEY_PROCEDURE, str, self.live_view.build_survey)
 
-    @property
-    def _is_unhealthy(self) -> bool:
-        return self._has_clock_fault or bool(self.dependencies.missing_names)
-
     def find_api_refusal(self) -> HttpError | None:
         """Return why another node must serve the API."""
         if fault := self.clock.find_fault():
             return build_clock_error(fault)
-        if DATABASE in self.dependencies.missing_names:
+        if DATABASE in self._health.dependencies.missing_names:
             return build_store_error("use another node, which reaches it")
         return None
 
@@ -242,14 +239,14 @@ class Node:
         ranch_count, collar_count = self.ranches.owned_counts
         return NodeStatus(
             address=self.settings.node_address,
-            is_serving=self.is_serving and not self._is_unhealthy,
+            is_serving=self.is_serving and self._health.is_healthy,
             ranch_count=ranch_count,
             collar_count=collar_count,
             has_clock_skew=self.clock.detect_skew(),
             placement_version=self.peers.placement.version,
             unheard_addresses=self.peers.list_unheard_addresses(),
-            reachable_dependencies=self.dependencies.list_reachable(),
-            database_round_trip_s=self.dependencies.database_round_trip_s,
+            reachable_dependencies=self._health.dependencies.list_reachable(),
+            database_round_trip_s=self._health.dependencies.database_round_trip_s,
             is_database_overloaded=self.database.is_throttled,
             has_database_clock_stepped=self.clock.has_database_clock_stepped(),
             networks_revision=self.networks.source_list.revision,
@@ -259,7 +256,7 @@ class Node:
         own_address = self.settings.node_address
         addresses = self.peers.get_live_addresses()
         self._cold_start.update_awaited(addresses)
-        if self._is_draining or self._is_unhealthy:
+        if self._is_draining or not self._health.is_healthy:
             addresses = addresses or [own_address]
         elif self.is_serving:
             addresses += own_address, *self._cold_start.awaited_addresses
@@ -305,7 +302,7 @@ class Node:
             self.clock.record_peer_report(
                 status.address, status.has_clock_skew, status.has_database_clock_stepped
             )
-            self.dependencies.record_peer_status(status)
+            self._health.dependencies.record_peer_status(status)
 
     def announce_change(self, ranch_id: str) -> None:
         """Notify the holders of a ranch that this node or one of its workers has changed."""
@@ -338,7 +335,7 @@ class Node:
             try:
                 await self._store_monitor.open_store()
                 await self.clock.measure_skew(self.database)
-                await self._exchange_registrations()
+                await self._registration.exchange_registrations()
                 await self.networks.poll_store(self.database)
                 await self._coordinator.load_placement()
                 await self._load_ranches()
@@ -358,7 +355,7 @@ class Node:
         self.update_owners()
         self._ownership.add_ranches(await list_ranch_ids(self.database))
         await self.ranches.poll_store(self._cold_start.standby_load_time_s)
-        await self._exchange_registrations()
+        await self._registration.exchange_registrations()
         self._cold_start.finish_loading(self.peers.connections, self.ranches.owned_counts[1])
         self.update_owners()
         await self.ranches.poll_store(self._cold_start.standby_load_time_s)
@@ -372,11 +369,7 @@ class Node:
             (self._send_heartbeats, HEARTBEAT_INTERVAL_S),
             (self._update_placement, coordinator.UPDATE_INTERVAL_S),
             (self._poll_store, POLL_INTERVAL_S),
-            (self._measure_clock_skew, MEASUREMENT_INTERVAL_S),
             (self._clock_corrections.rewind_ranches, clock_corrections.CHECK_INTERVAL_S),
-            (self._compare_dependencies, HEARTBEAT_INTERVAL_S),
-            (self._terminate_abandoned_sessions, PROBE_INTERVAL_S),
-            (self._renew_registration, REGISTRATION_INTERVAL_S),
             (self._store_monitor.poll_standbys, STORE_CHECK_INTERVAL_S),
             (self._store_monitor.check_store, STORE_CHECK_INTERVAL_S),
             (self._contact_writes.write_due_contacts, contact_writes.WRITE_INTERVAL_S),
@@ -385,9 +378,11 @@ class Node:
             (self._track_writes.pack_due_ranches, track_writes.PACKING_INTERVAL_S),
         ]:
             self.tasks.start_periodic(function, interval_s)
+        self._health.start_tasks()
+        self._registration.start_tasks()
         self.checks.start_tasks()
         self._gateways.start_tasks()
-        await self._renew_registration()
+        await self._registration.renew_registration()
         await self.peers.connect_now()
         await self.peers.call_reachable(
             _CONNECT_PROCEDURE, self.settings.node_address, object, SILENCE_TIMEOUT_S
@@ -413,8 +408,7 @@ class Node:
                 await self._contact_writes.write_contacts()
                 await self._gateways.write_final_state()
                 await self._track_writes.write_positions()
-                if self._is_registered:
-                    await remove_node(self.database, self.settings.node_address)
+                await self._registration.remove_registration()
         await self.database.close()
         await self.tasks.aclose()  # A change notification may have started a load.
         await self.network_server.aclose()
@@ -428,7 +422,7 @@ class Node:
         self.peers.check_connections()
         if self.is_serving and self._cold_start.is_overdue():
             self.update_owners()
-        self.ranches.may_be_isolated = self.dependencies.is_unreachable(DATABASE) and not all(
+        self.ranches.may_be_isolated = self._health.dependencies.is_unreachable(DATABASE) and not all(
             each.status for each in self.peers.connections.values()
         )
         if self._hints.is_pending or self._hints.ranch_ids:
@@ -442,7 +436,7 @@ class Node:
         self._send_status()
 
     async def _update_placement(self) -> None:
-        if self.is_serving and not self._is_unhealthy and self.ranches.is_store_available:
+        if self.is_serving and self._health.is_healthy and self.ranches.is_store_available:
             await self._coordinator.update_placement()
 
     def _recover_from_pause(self, pause_s: float) -> None:
@@ -464,68 +458,7 @@ class Node:
         if not self.ranches.is_store_available and statuses and not any(statuses):
             self.ranches.invalidate_all()  # Nothing answers, so this node is probably the partitioned one.
 
-    async def _measure_clock_skew(self) -> None:
-        """Hand this node's ranches to its peers for as long as it does not know the time."""
-        with suppress(StoreUnavailableError):
-            await self.clock.measure_skew(self.database.urgent)
-        fault = self.clock.find_fault()
-        if bool(fault) != self._has_clock_fault:
-            self._has_clock_fault = bool(fault)
-            self.update_owners()
-            if fault:
-                logger.error("clock_skew", reason=fault)
-            else:
-                logger.info("clock_valid")
-
-    async def _compare_dependencies(self) -> None:
-        """Hand this node's ranches to its peers for as long as only they can serve them."""
-        if not self.peers.connections:
-            return
-        dependencies = self.dependencies
-        dependencies.start_probe(DATABASE, self._probe_database)
-        self.network_server.add_probes(self._ownership.take_new_ranch_ids())
-        for name in self.network_server.probes:
-            dependencies.start_probe(name, partial(self.network_server.is_reachable, name))
-        previous_names = set(dependencies.missing_names)
-        dependencies.compare_with_peers()
-        if dependencies.missing_names != previous_names:
-            self.update_owners()
-            for name in dependencies.missing_names - previous_names:
-                logger.error("dependency_unreachable", dependency=name)
-            if not dependencies.missing_names:
-                logger.info("ranches_reclaimed")
-
-    async def _probe_database(self) -> bool:
-        """A slow link fails too, but a slow commit does not."""
-        can_commit = await self.database.can_commit()
-        self.dependencies.database_round_trip_s = self.database.round_trip_s
-        return can_commit and (self._loop_monitor.is_busy or not self.dependencies.has_slow_database_link())
-
-    async def _terminate_abandoned_sessions(self) -> None:
-        """The statement reads every session, so the nodes of a large cluster take turns at random."""
-        if (
-            self.peers.connections
-            and random.random() * len(self.peers.get_live_addresses()) < _SESSION_CHECKER_COUNT
-        ):
-            with suppress(StoreUnavailableError):
-                await terminate_abandoned_sessions(self.database)
-
     def _handle_ranch_change(self, ranch: LoadedRanch) -> None:
         self.queue_writers.start_removals(ranch)
         self._group_runner.start_timer(ranch)
         self.checks.rollouts.request_poll(ranch.ranch_id)
-
-    async def _renew_registration(self) -> None:
-        with suppress(StoreUnavailableError):
-            await self._exchange_registrations()
-
-    async def _exchange_registrations(self) -> None:
-        """Register this node, and connect to the other registered nodes."""
-        await register_node(self.database, self.settings.node_address)
-        self._is_registered = True
-        addresses = [
-            address
-            for address, age_s in (await list_nodes(self.database)).items()
-            if age_s < REGISTRATION_LIFETIME_S and address != self.settings.node_address
-        ]
-        self.peers.set_addresses(addresses)
