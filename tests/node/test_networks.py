@@ -8,12 +8,14 @@ import pytest
 import pytest_asyncio
 
 from cuesta.cluster.tasks import wait_until
+from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
 from cuesta.schema.networks import NetworkRequest
 from cuesta.schema.ranches import RanchRequest
 from cuesta.simulator.run.queue_api import serve_queue_api
+from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.world.messages import QueueResponse
 from tests.support.cluster import connect_database
-from tests.support.node_harness import start_harness
+from tests.support.node_harness import UPLINK_INTERVAL_S, start_harness
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 _network_numbers = itertools.count(1)
@@ -131,6 +133,39 @@ async def test_equal_gateway_names_stay_apart_unless_they_are_declared_as_one(ha
             query = "SELECT true FROM airtime_charges WHERE gateway_id = $1"
             await wait_until("airtime is leased", lambda: connection.fetchval(query, f"{north.id}:hill"))
             assert not await connection.fetchval(query, "hill")
+
+
+@pytest.mark.parametrize("is_declared", [True, False])
+async def test_two_networks_keep_the_duty_cycle_of_a_gateway_that_is_declared_as_shared(tmp_path, is_declared):
+    clock = SharedClock(tmp_path / "clock")
+    async with (
+        start_harness(tmp_path / "cluster", node_count=2, clock=clock) as harness,
+        serve_network(harness) as north,
+        serve_network(harness, shared_gateways={"mast": f"{north.id}:mast"} if is_declared else {}) as south,
+    ):
+        collars = [await network.add_collar() for network in [north, south] * 16]
+        times = itertools.count(max(collar.timestamp for collar in collars) + UPLINK_INTERVAL_S, 20)
+
+        async def send_uplink(collar):
+            now = next(times)
+            for each in collars:
+                clock.set_time(each.ranch_id, now)
+            collar.timestamp = now - UPLINK_INTERVAL_S
+            await collar.send_uplink()
+
+        for collar in collars:
+            await send_uplink(collar)  # The first webhook after the clock's step counts as late.
+            await collar.save_edit()
+            collar.gateway_id, collar.spreading_factor = "mast", 12
+            await send_uplink(collar)
+        # Without sent events, any fragment can have left in one sub-band, whose allowance is 36 s.
+        airtime_s = sum(
+            compute_downlink_airtime_s(len(request.items[0].payload), DataRate(12))
+            for request in harness.queue_requests
+            if request.items and request.dev_eui in north.dev_euis | south.dev_euis
+        )
+        assert north.dev_euis and south.dev_euis
+        assert (airtime_s <= 36) == is_declared
 
 
 async def test_a_collar_is_served_where_it_reports_while_its_ranch_moves(harness):

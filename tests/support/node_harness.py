@@ -102,6 +102,7 @@ class ScriptedCollar:
         self.firmware = Collar(self.dev_eui, KEY)
         self.gateway_id = f"gateway-{number}"
         self.center = CENTER
+        self.spreading_factor = 7
         self.webhook_token = None  # This selects the default network.
         self.sent_bodies = []
         self._harness = harness
@@ -132,7 +133,7 @@ class ScriptedCollar:
             self.timestamp,
             frame_counter,
             payload,
-            7,
+            self.spreading_factor,
             [(self.gateway_id, -90)],
             self.firmware.report_port,
         )

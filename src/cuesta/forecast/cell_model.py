@@ -57,10 +57,9 @@ class CellModel:
         gateway_ids = sorted({gateway_id for each in observations for gateway_id in each.signals_dbm})
         self._gateways = {each: forecast.gateways.get(each, ObservedGateway()) for each in gateway_ids}
         learned_limits = [each.learned_downlink_limit for each in self._gateways.values()]
-        limit = forecast.settings.max_downlinks_per_minute or median_low(
-            [*filter(None, learned_limits)] or [0]
-        )
-        self._settings = settings = replace_fields(forecast.settings, max_downlinks_per_minute=limit)
+        settings = ranches[0].settings or forecast.settings
+        limit = settings.max_downlinks_per_minute or median_low([*filter(None, learned_limits)] or [0])
+        self._settings = settings = replace_fields(settings, max_downlinks_per_minute=limit)
         counts = sum_counts(ranch.link_counts for ranch in ranches)
         radio = RadioSettings(
             region=settings.region,

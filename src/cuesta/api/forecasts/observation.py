@@ -4,6 +4,8 @@ from collections import defaultdict
 from collections.abc import Sequence
 from functools import cache
 
+from msgspec.structs import replace
+
 from cuesta.api.context import ApiContext
 from cuesta.forecast.inputs import ForecastInput, HerdMove, ObservedGateway, ObservedHerd, ObservedRanch
 from cuesta.geometry.geojson import parse_fence
@@ -13,9 +15,11 @@ from cuesta.protocol.fence import snap_point
 from cuesta.reconciler.links.survey import LinkCounts, RanchSurvey
 from cuesta.schema.forecasts import ForecastMove, ForecastRequest
 from cuesta.service.membership.cells import assign_cells
+from cuesta.service.networks import build_default_network, build_networks
 from cuesta.storage.cooperative import forecasts
 from cuesta.storage.errors import NotFoundError
 from cuesta.storage.gateways.links import list_neighbours
+from cuesta.storage.networks.records import list_serving_network_ids, load_networks
 from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.ranches import features
 from cuesta.storage.ranches.ranch_records import RanchNotFoundError
@@ -37,10 +41,15 @@ async def observe_fleet(context: ApiContext, request: ForecastRequest) -> Foreca
         await list_neighbours(context.database)
     )
     cells: dict[str, list[ObservedRanch]] = {cell_ids[ranch_id]: [] for ranch_id in moves_by_ranch or names}
+    _, records = await load_networks(context.database, context.settings.fleet_key)
+    networks = build_networks(build_default_network(context.settings), records)
+    network_ids = await list_serving_network_ids(context.database, list(names))
     for ranch_id, name in names.items():
         if cell_ids[ranch_id] in cells:
             moves = moves_by_ranch[ranch_id] if request.moves else None
-            cells[cell_ids[ranch_id]].append(await _observe_ranch(context, ranch_id, name, moves))
+            ranch = await _observe_ranch(context, ranch_id, name, moves)
+            network = networks.get(network_ids[ranch_id][0])
+            cells[cell_ids[ranch_id]].append(replace(ranch, settings=network.delivery if network else None))
     gateways = {
         gateway_id: ObservedGateway(snap_point(*location) if location else None, limit)
         for gateway_id, location, limit in await forecasts.list_gateway_facts(context.database)
