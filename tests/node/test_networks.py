@@ -86,6 +86,28 @@ async def test_a_token_reports_only_for_the_ranches_of_its_network(harness):
         assert [north.dev_euis, south.dev_euis] == [{collar.dev_eui} for collar in collars[1:]]
 
 
+async def test_an_ingress_with_a_networks_token_reports_only_for_that_network(harness, monkeypatch):
+    ingress = harness.cluster.ingresses[0]
+    async with serve_network(harness) as network:
+        own_collar, default_collar = await network.add_collar(), await harness.create_collar()
+        with monkeypatch.context() as patch:
+            patch.setitem(
+                (await ingress.prepare_command()).environment, "CUESTA_WEBHOOK_TOKEN", network.token
+            )
+            await ingress.stop()
+            await ingress.start()
+        try:
+            await harness.wait_until_healthy()
+            await own_collar.confirm_new_edit(ingress.url)
+            assert await default_collar.send_uplink(ingress.url) == 401
+            default_collar.webhook_token = network.token
+            assert await default_collar.send_uplink(ingress.url) == 403
+        finally:
+            await ingress.stop()
+            await ingress.start()
+            await harness.wait_until_healthy()
+
+
 async def test_a_previous_token_is_accepted_until_it_is_revoked(harness):
     async with serve_network(harness) as network:
         collar = await network.add_collar()
@@ -136,7 +158,9 @@ async def test_equal_gateway_names_stay_apart_unless_they_are_declared_as_one(ha
 
 
 @pytest.mark.parametrize("is_declared", [True, False])
-async def test_two_networks_keep_the_duty_cycle_of_a_gateway_that_is_declared_as_shared(tmp_path, is_declared):
+async def test_two_networks_keep_the_duty_cycle_of_a_gateway_that_is_declared_as_shared(
+    tmp_path, is_declared
+):
     clock = SharedClock(tmp_path / "clock")
     async with (
         start_harness(tmp_path / "cluster", node_count=2, clock=clock) as harness,

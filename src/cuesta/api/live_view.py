@@ -30,7 +30,7 @@ class RanchView(Struct, frozen=True):
     completion_time: float | None = None
     trace: DeliveryTrace | None = None  # The trace is set only if it was requested.
     moved_collar_count: int | None = None  # This is set only during a move between networks.
-    wrong_region_collar_count: int | None = None  # This is set only if no version was requested.
+    wrong_region_collar_count: int = 0
 
 
 class Proposal(Struct, frozen=True):

@@ -23,7 +23,7 @@ from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.service.webhooks.outcomes import OutcomeCounts
 from cuesta.service.webhooks.priorities import Classifier
 from cuesta.service.webhooks.queue import WebhookQueue
-from cuesta.service.webhooks.sources import SOURCES_PROCEDURE, SourceList, WebhookSources
+from cuesta.service.webhooks.sources import SOURCES_PROCEDURE, SourceList, WebhookSources, import_adapters
 from cuesta.service.webhooks.webhook import Webhook
 
 MAX_SEND_COUNT = 2
@@ -116,6 +116,7 @@ class IngressRouter:
         try:
             with suppress(CallError):  # The next status repeats the attempt.
                 source_list = await connection.call(SOURCES_PROCEDURE, None, SourceList, SILENCE_TIMEOUT_S)
+                await import_adapters(source_list.dialects.values())
                 self._sources.set_source_list(source_list)
         finally:
             self._is_fetching_sources = False

@@ -134,8 +134,8 @@ def _reload_tokens(settings: IngressSettings, endpoint: WebhookEndpoint) -> None
     except (ClusterError, OSError, ValueError) as error:
         logger.error("tokens_not_reloaded", path=str(settings.token_path), reason=str(error))
     else:
-        endpoint.sources.default_tokens = AcceptedTokens(
-            token, variables.get("CUESTA_WEBHOOK_TOKEN_ALTERNATE")
+        endpoint.sources.set_default_tokens(
+            AcceptedTokens(token, variables.get("CUESTA_WEBHOOK_TOKEN_ALTERNATE"))
         )
         settings.connection.token = token
         logger.info("tokens_reloaded")

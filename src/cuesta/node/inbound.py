@@ -28,6 +28,14 @@ def _convert_to_ages(use_times: Iterable[tuple[str, float]]) -> dict[str, float]
     return {ranch_id: now - used_at for ranch_id, used_at in use_times}
 
 
+def _restrict_request(request: Request, source: str) -> Request:
+    """The ingress of a stored network can neither report for the default one, nor affect other ranches."""
+    webhooks = [
+        (ranch_id, priority, event, each or source) for ranch_id, priority, event, each in request.webhooks
+    ]
+    return Request(webhooks, request.echoed_time, request.calls, outcome_counts=request.outcome_counts)
+
+
 class _Connection:
     """Collects what there is to send in `response`.
 
@@ -166,8 +174,8 @@ class InboundConnections:
             if not connection.is_peer:
                 connection.response.hints.append(hints)
 
-    async def serve_connection(self, is_peer: bool, receive: Receive, send: Send) -> None:
-        """Serve an authenticated and accepted WebSocket until it is closed."""
+    async def serve_connection(self, is_peer: bool, receive: Receive, send: Send, source: str = "") -> None:
+        """Serve an authenticated WebSocket until it is closed. `source` is that of an ingress's own token."""
         connection = _Connection(is_peer, self._admission)
         self.opened_count += 1
         self._connections.add(connection)
@@ -176,7 +184,8 @@ class InboundConnections:
         connection.send_status(self._get_status(), self._peer_addresses, ages_s)
         try:
             while data := (await receive()).get("bytes"):
-                self._handle_request(connection, messages.decode_request(data))
+                request = messages.decode_request(data)
+                self._handle_request(connection, _restrict_request(request, source) if source else request)
         except msgspec.DecodeError as error:
             self._tasks.record_failure("serve_connection", error)
         finally:

@@ -191,9 +191,9 @@ class Node:
         self._router = WebhookRouter(
             ownership, ranches, ingestion, self._directory, late_reports, peers, outcomes, self._hints
         )
-        self.webhook_tokens = AcceptedTokens(settings.webhook_token, settings.webhook_token_alternate)
+        webhook_tokens = AcceptedTokens(settings.webhook_token, settings.webhook_token_alternate)
         self.webhook_endpoint = WebhookEndpoint(
-            WebhookSources(Dialect(settings.delivery.network_server), self.webhook_tokens),
+            WebhookSources(Dialect(settings.delivery.network_server), webhook_tokens),
             self._classifier,
             self._admission.add_webhook,
             outcomes,

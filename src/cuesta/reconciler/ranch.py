@@ -16,6 +16,7 @@ from cuesta.delivery_states import WaitingReason
 from cuesta.domain.collar_keys import Keyring
 from cuesta.domain.timestamps import MAX_WEBHOOK_LATENCY_S, convert_timestamp
 from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, FailureKind, NetworkEvent, Reception, Uplink
+from cuesta.lorawan.regions import REGIONS
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.records import (
     ClaimResult,
@@ -106,6 +107,7 @@ class RanchReconciler:
         if previous_settings:
             self.groups.restrict_members(self.moved_dev_euis)
         self._encoding = settings.encoding
+        self.wrong_region_dev_euis: set[str] = set()
         self.report_wrong_region: Callable[[Uplink], None] = lambda _uplink: None
         self.contacts = UnsavedContacts()
         self.owned_since = inf  # From this time on, no other node has handled the ranch's uplinks.
@@ -164,6 +166,7 @@ class RanchReconciler:
     def remove_collar(self, dev_eui: str) -> None:
         self._collars.pop(dev_eui, None)
         self.moved_dev_euis.discard(dev_eui)
+        self.wrong_region_dev_euis.discard(dev_eui)
         self.contacts.remove_collar(dev_eui)
         self.link_survey.remove_collar(dev_eui)
         self.groups.remove_collar(dev_eui)
@@ -213,15 +216,8 @@ class RanchReconciler:
 
     def _select_server(self, server: ServerModel) -> None:
         self._dispatcher.select_server(server)
+        self._uplink_range_hz = REGIONS[server.settings.region].uplink_range_hz
         self.other_downlinks, self._server_events = server.other_downlinks, server.server_events
-
-    def count_wrong_region_collars(self) -> int:
-        is_outside_region = self._server.settings.is_outside_region
-        return sum(
-            is_outside_region(collar.frequency_hz)
-            for dev_eui, collar in self._collars.items()
-            if collar.uplink_at and (not self.previous_server or dev_eui in self.moved_dev_euis)
-        )
 
     def resolve_claim(self, claim: ReceiptClaim, result: ClaimResult) -> None:
         if collar := self._collars.get(claim.dev_eui):
@@ -435,6 +431,11 @@ class RanchReconciler:
             reading.novelty is Novelty.LATEST,
         )
         collar.apply_uplink(uplink, reading, convert_timestamp(uplink.received_at, now))
+        if uplink.frequency_hz not in self._uplink_range_hz and uplink.frequency_hz:
+            self.wrong_region_dev_euis.add(uplink.dev_eui)
+            self.report_wrong_region(uplink)
+        elif self.wrong_region_dev_euis:
+            self.wrong_region_dev_euis.discard(uplink.dev_eui)
         self._record_frame(collar, uplink, frame_gap, previous_timestamp)
         if report and is_contact:
             self.unverified_versions.record_report(collar, report)
@@ -495,5 +496,3 @@ class RanchReconciler:
             # The other gateways' copies come too late to wait for, so the previous uplink stands in for them.
             receptions = merge_receptions(receptions, previous_receptions)
         delivery.waiting_reason = self._dispatcher.offer_fragment(delivery, uplink, receptions, now)
-        if delivery.waiting_reason is WaitingReason.WRONG_REGION:
-            self.report_wrong_region(uplink)

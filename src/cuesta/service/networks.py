@@ -25,10 +25,11 @@ class Network:
     broker_url: str | None = None
     ranch_urls: Mapping[str, str] = field(default_factory=dict)
     ranch_broker_urls: Mapping[str, str] = field(default_factory=dict)
-    token_digests: tuple[str, ...] = ()
+    # A change of a field that is compared replaces the network's clients, and fails their requests.
+    token_digests: tuple[str, ...] = field(default=(), compare=False)
     # This maps the server's id of a gateway to the qualified id that it has on another network.
     shared_gateways: Mapping[str, str] = field(default_factory=dict)
-    name: str | None = None
+    name: str | None = field(default=None, compare=False)
 
     @cached_property
     def prefix(self) -> str:

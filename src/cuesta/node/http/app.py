@@ -21,10 +21,7 @@ MAX_REROUTE_COUNT = 5  # A node that cannot serve has nginx try another, in turn
 class NodeApp:
     def __init__(self, node: Node, api: ASGIApp) -> None:
         self._node = node
-        self._tokens_by_connection_path = {
-            INGRESS_PATH: node.webhook_tokens,
-            PEER_PATH: AcceptedTokens(node.settings.node_token, node.settings.node_token_alternate),
-        }
+        self._node_tokens = AcceptedTokens(node.settings.node_token, node.settings.node_token_alternate)
         self._api = api
         self._routes: dict[str, Callable[[Scope, Receive], Awaitable[Response]]] = {
             "/healthz": self._get_health,
@@ -71,8 +68,14 @@ class NodeApp:
     async def _accept_connection(self, scope: Scope, receive: Receive, send: Send) -> None:
         await receive()
         credentials = dict(scope["headers"]).get(b"authorization", b"")
-        if credentials in self._tokens_by_connection_path.get(scope["path"], ()):
+        connections = self._node.connections
+        if scope["path"] == PEER_PATH and credentials in self._node_tokens:
             await send({"type": "websocket.accept"})
-            await self._node.connections.serve_connection(scope["path"] == PEER_PATH, receive, send)
+            await connections.serve_connection(True, receive, send)
+        elif scope["path"] == INGRESS_PATH and (
+            source := self._node.webhook_endpoint.sources.find_source(credentials)
+        ):
+            await send({"type": "websocket.accept"})
+            await connections.serve_connection(False, receive, send, source.token_digest)
         else:
             await send({"type": "websocket.close"})  # The server answers 403.

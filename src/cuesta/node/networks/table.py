@@ -15,7 +15,7 @@ from cuesta.lorawan.events import DownlinkSent, NetworkEvent, Uplink
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.service.http.asgi import HttpError
 from cuesta.service.networks import Network, build_networks
-from cuesta.service.webhooks.sources import SourceList
+from cuesta.service.webhooks.sources import SourceList, import_adapters
 from cuesta.storage.connection.database import Database
 from cuesta.storage.networks.records import NetworkRecord, load_networks, poll_networks_revision
 
@@ -64,7 +64,9 @@ class NetworkTable:
     async def poll_store(self, database: Database) -> None:
         async with self._load_lock:
             if await poll_networks_revision(database) != self.source_list.revision:
-                self.set_records(*await load_networks(database, self._fleet_key))
+                revision, records = await load_networks(database, self._fleet_key)
+                await import_adapters(Dialect(record.settings["dialect"]) for record in records)
+                self.set_records(revision, records)
 
     def set_records(self, revision: int, records: list[NetworkRecord]) -> None:
         previous = self.by_id

@@ -137,5 +137,5 @@ class OwnerView:
             gateway_loads=[] if query.min_version else reconciler.get_gateway_loads(now),
             completion_time=None if query.min_version else reconciler.estimate_last_completion(now),
             moved_collar_count=len(reconciler.moved_dev_euis) if ranch.previous_network else None,
-            wrong_region_collar_count=None if query.min_version else reconciler.count_wrong_region_collars(),
+            wrong_region_collar_count=len(reconciler.wrong_region_dev_euis),
         )

@@ -4,6 +4,7 @@ A webhook carries its token's digest to the owner of the ranch, which decides wh
 An ingress is told only a digest of each digest, so its own credentials cannot stand in for another network's.
 """
 
+import asyncio
 from collections.abc import Iterable
 from hashlib import sha256
 from typing import NamedTuple
@@ -20,6 +21,12 @@ _BEARER_PREFIX = b"Bearer "
 
 def compute_digest(token: bytes) -> str:
     return sha256(token).hexdigest()[:32]
+
+
+async def import_adapters(dialects: Iterable[Dialect]) -> None:
+    """Importing an adapter on its first use would delay the webhooks of other networks."""
+    for dialect in set(dialects):
+        await asyncio.to_thread(load_adapter, dialect)
 
 
 class SourceList(Struct, frozen=True):
@@ -40,7 +47,7 @@ class WebhookSource(NamedTuple):
 
 class WebhookSources:
     def __init__(self, default_dialect: Dialect, default_tokens: AcceptedTokens) -> None:
-        self.default_tokens = default_tokens
+        self._default_tokens = default_tokens
         self.source_list = SourceList()
         self._default_source = _build_source("", default_dialect)
         self._verified_sources: dict[bytes, WebhookSource] = {}  # The key is the Authorization header.
@@ -49,16 +56,22 @@ class WebhookSources:
         self.source_list = source_list
         self._verified_sources = {}
 
+    def set_default_tokens(self, tokens: AcceptedTokens) -> None:
+        self._default_tokens = tokens
+        self._verified_sources = {}
+
     def find_source(self, credentials: bytes) -> WebhookSource | None:
         if source := self._verified_sources.get(credentials):
             return source
-        if credentials in self.default_tokens:
-            return self._default_source
         digest = compute_digest(credentials.removeprefix(_BEARER_PREFIX))
         dialect = self.source_list.dialects.get(compute_digest(digest.encode()))
-        if dialect is None or not credentials.startswith(_BEARER_PREFIX):
+        if dialect and credentials.startswith(_BEARER_PREFIX):
+            source = _build_source(digest, dialect)
+        elif credentials in self._default_tokens:
+            source = self._default_source
+        else:
             return None
-        source = self._verified_sources[credentials] = _build_source(digest, dialect)
+        self._verified_sources[credentials] = source
         return source
 
 
