@@ -78,9 +78,15 @@ ARGUMENTS = {
     "staff remove": "{ranch_id}",
     "network-server import": "{import_arguments} --herd heifers",
     "cooperative set-gateway": "{gateway_id} --name New",
+    "networks save": "{ranch_id} --set name=New --no-verify",
+    "networks delete": "{ranch_id}",
+    "networks create-token": "{ranch_id}",
+    "networks revoke-token": "{ranch_id}",
+    "networks move-ranch": "{ranch_id}",
+    "networks finish-move": "",
 }
 READING_VERBS = {"login", "list", "show", "log", "collars", "trace", "export", "keys", "key", "events"}
-READING_VERBS |= {"gateways", "ranches", "dawn", "find", "nodes", "signing-key"}
+READING_VERBS |= {"gateways", "ranches", "dawn", "find", "nodes", "signing-key", "check"}
 # A forecast and a test message change no ranch, and poll for their results. `name-gateways` sends the
 # request of `cooperative set-gateway` for every unnamed gateway of the shared server.
 OMITTED_COMMANDS = {"forecast", "notifications test", "network-server name-gateways"}
@@ -143,6 +149,9 @@ def run_behind_proxy(server, monkeypatch, tmp_path, capsys):
             )
         if name == "network-server import":
             values["import_arguments"] = shlex.join(serve_device_list(values["new_dev_eui"])[2:])
+        if name.startswith("networks "):
+            network = {"dialect": "tts", "url": "http://127.0.0.1:1", "key": "key", "region": "EU868"}
+            await server.send_request("PUT", f"/v1/networks/{ranch.id}?verify=false", network)
         indices = itertools.count()
         proxy.select_action, proxy.log = lambda *_: select_action(next(indices)), []
         options = (
