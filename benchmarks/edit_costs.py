@@ -52,11 +52,11 @@ CONFIRM_ALL = f"""
     )
     INSERT INTO contacts (
         dev_eui, seen_at, position_at, reported_at, longitude, latitude, reported_version, settled_version,
-        containment, handover, capabilities, received_fragment_count, fragment_count
+        containment, handover, capabilities, fragment_count
     )
     SELECT dev_eui, $1, $1, $1, $2 + (random() * 100)::integer, $3 + (random() * 100)::integer,
         confirmed_version, confirmed_version, {Containment.CONTAINED}, 0,
-        {REFERENCE_CAPABILITIES.to_int()}, 0, 0
+        {REFERENCE_CAPABILITIES.to_int()}, 0
     FROM confirmed ON CONFLICT (dev_eui) DO UPDATE
     SET (seen_at, position_at, reported_at, longitude, reported_version, settled_version)
         = ($1, $1, $1, excluded.longitude, excluded.reported_version, excluded.settled_version)

@@ -1,14 +1,17 @@
 """An edit and its load read only the edited herd. The results must equal those of reading the whole ranch."""
 
 import random
+from collections import Counter
+from dataclasses import replace
 
 import pytest
 
+from cuesta.domain.state import EditDraft
 from cuesta.storage.errors import QueueFullError
-from cuesta.storage.operations.editing import release_ranch
+from cuesta.storage.operations.editing import Target, release_ranch, save_edit
 from cuesta.storage.operations.submissions import Submission
 from cuesta.storage.ranches.ranch_records import put_ranch
-from tests.support.storage import BULLS, COWS, HOUR, RanchDriver, build_fence
+from tests.support.storage import BULLS, COWS, FENCE_A, FENCE_B, HOUR, RanchDriver, build_fence
 
 SOLE_CHANGE = Submission("farmer", is_sole_change=True)
 
@@ -49,6 +52,25 @@ async def test_a_load_of_edited_herds_equals_a_load_of_the_ranch(database, ranch
             ]
         revisions.append(complete.revision)
     assert scoped_count > 10
+
+
+async def test_an_edit_reads_no_row_of_another_herd(database, ranch):
+    await ranch.register(
+        **{f"h{herd}": [f"{herd:08X}{index:08X}" for index in range(5)] for herd in range(99)}
+    )
+    for herd in range(99):
+        await ranch.save(f"h{herd}", FENCE_A)
+    async with database.write() as connection:
+        await connection.execute("ANALYZE")
+    query = "SELECT relname, seq_tup_read + coalesce(idx_tup_fetch, 0) FROM pg_stat_xact_user_tables"
+
+    async def count_read_rows(locked, submission):
+        initial_counts = Counter(dict(await locked.connection.fetch(query)))
+        await save_edit(locked, submission, Target(herd_id="h7"), EditDraft(kind="fence", fence=FENCE_B))
+        return Counter(dict(await locked.connection.fetch(query))) - initial_counts
+
+    counts = await ranch.run(count_read_rows, submission=replace(SOLE_CHANGE, reuses_plans=True))
+    assert max(counts.values()) < 50, counts
 
 
 async def test_the_queue_refuses_the_same_edits_with_and_without_its_bound(database):

@@ -23,9 +23,9 @@ _UPDATE_HANDOVERS = """
     ), updated_versions AS (
         UPDATE versions v SET (previous_fence, predecessor_set_id, is_correction)
             = (h.previous_fence, CASE WHEN predecessors NOTNULL THEN h.version END, h.is_correction)
-        FROM handovers h WHERE v.ctid = ANY (ARRAY(
-            SELECT ctid FROM versions WHERE ranch_id = $1 AND version = h.version
-        ))
+        FROM handovers h, LATERAL (
+            SELECT ctid FROM versions WHERE ranch_id = $1 AND version = h.version OFFSET 0
+        ) AS found WHERE v.ctid = found.ctid
     )
 """
 

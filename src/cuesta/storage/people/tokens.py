@@ -182,7 +182,7 @@ async def end_signed_out_rows(connection: Connection, signed_in: Sequence[TokenR
 async def find_tokens(database: Database, token_hash: bytes) -> list[TokenRecord]:
     """Return the record of each ranch for which a secret is or was valid. That of the staff comes first."""
     query = f"SELECT {TOKEN_COLUMNS} FROM tokens WHERE token_hash = $1 ORDER BY ranch_id NULLS FIRST"
-    return [TokenRecord(*row) for row in await database.fetch(query, token_hash)]
+    return [TokenRecord(*row) for row in await database.fetch(query, token_hash, reuses_plans=True)]
 
 
 async def is_secret_stored(database: Database, secret_hash: bytes) -> bool:
