@@ -3,6 +3,7 @@
     python -m benchmarks.load.store_costs [--collars 250000] [--rate 4500] [--statements 30]
 
 The default is a quarter of the `million` case, which fits 8 cores. Costs are in microseconds per uplink.
+With `--idle`, the load stops after the warm-up, and costs are in microseconds per second.
 `--statements` loads pg_stat_statements, which adds to the cost, and whose times include waits.
 """
 
@@ -88,6 +89,8 @@ def main():
     parser.add_argument("--collars", type=int, default=250_000)
     parser.add_argument("--rate", type=int, default=4500)
     parser.add_argument("--nodes", type=int, default=3)
+    parser.add_argument("--idle", action="store_true")
+    parser.add_argument("--group-fraction", type=float, default=0.0)
     parser.add_argument("--cores", type=int, default=6)
     parser.add_argument("--duration", type=int, default=20, help="Of the warm-up, and of the measurement.")
     parser.add_argument("--statements", type=int, default=0, help="How many of the costliest to list.")
@@ -99,15 +102,14 @@ def main():
         POSTGRESQL_PARAMETERS["pg_stat_statements.track_planning"] = "on"
 
     async def measure_costs(cluster, generators, duration_s):
-        await print_costs(cluster, duration_s, arguments.rate, arguments.statements)
+        await print_costs(cluster, duration_s, 1 if arguments.idle else arguments.rate, arguments.statements)
 
     use_checkout(arguments.checkout)
     duration_s = arguments.duration
-    schedule = ((measure_costs, duration_s, duration_s),)
-    case = Case(
-        [arguments.rate] * 2, duration_s, schedule, arguments.collars, arguments.nodes, arguments.cores
-    )
-    report = run_case(case, arguments.dialect)
+    rates = [arguments.rate, 0, 0] if arguments.idle else [arguments.rate] * 2
+    schedule = ((measure_costs, (len(rates) - 1) * duration_s, duration_s),)
+    case = Case(rates, duration_s, schedule, arguments.collars, arguments.nodes, arguments.cores)
+    report = run_case(case, arguments.dialect, group_fraction=arguments.group_fraction)
     for phase in report.phases:
         print_phase(phase, duration_s)
     print(f"wrong {len(report.violations)}")

@@ -94,7 +94,7 @@ def build_environment_by_ranch(ranches, traffic, key, queue_urls, broker_urls):
     }
 
 
-def run_case(case, dialect, seed=1, prints_timeline=False):
+def run_case(case, dialect, seed=1, prints_timeline=False, group_fraction=0.0):
     cpus = os.sched_getaffinity(0)
     timeline = Timeline()
     duration_s = len(case.rates) * case.phase_duration_s
@@ -107,7 +107,7 @@ def run_case(case, dialect, seed=1, prints_timeline=False):
         collar_count=case.collar_count,
         seed=seed,
         load=LoadPlan(case.rates, case.phase_duration_s, backlog_at_s=case.backlog_at_s),
-        traffic=Traffic(dialect=dialect),
+        traffic=Traffic(dialect=dialect, group_fraction=group_fraction),
         setup=LocalSetup(
             node_count=case.node_count,
             database_node_count=3,
