@@ -141,7 +141,8 @@ class Farmers:
             ranch,
             "",
             Struct,
-            {"name": ranch.ranch_id, "queue_limit": len(ranch.devices), "network_id": ranch.network_id},
+            {"name": ranch.ranch_id, "queue_limit": len(ranch.devices)}
+            | ({"network_id": ranch.network_id} if ranch.network_id else {}),  # 0.4.2 refuses the field.
         )
         collars = [
             {"dev_eui": device.collar.dev_eui, "herd_id": device.herd.herd_id, "key": device.key.hex()}

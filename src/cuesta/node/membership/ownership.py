@@ -8,14 +8,17 @@ from cuesta.service.membership.placement import Placement
 class Ownership:
     def __init__(self, own_address: str) -> None:
         self.own_address = own_address
+        self.change_count = 0  # While this stays the same, so does every answer about a ranch.
         self._placement = Placement()
         self._live_addresses = frozenset([own_address])
         self._owners: dict[str, str] = {}  # This has every known ranch.
         self._held_ranch_ids: set[str] = set()
         self._new_ranch_ids: set[str] = set()
+        self._sorted_held_ids: tuple[int, list[str]] = 0, []  # With the `change_count` of the sort
 
     def set_placement(self, placement: Placement, live_addresses: Iterable[str]) -> None:
         """A node learns of the ranches that it does not hold from `placement`."""
+        self.change_count += 1
         previous_cells = self._placement.cells
         previous_addresses = self._live_addresses
         self._placement = placement
@@ -38,6 +41,7 @@ class Ownership:
             self.add_ranch(ranch_id)
 
     def remove_ranch(self, ranch_id: str) -> None:
+        self.change_count += 1
         self._owners.pop(ranch_id, None)
         self._held_ranch_ids.discard(ranch_id)
         self._new_ranch_ids.discard(ranch_id)
@@ -80,9 +84,13 @@ class Ownership:
 
     def list_held(self) -> list[str]:
         """List the ranches of which this node is owner or standby, the owned ones first."""
-        return sorted(self._held_ranch_ids, key=lambda ranch_id: (not self.is_owned(ranch_id), ranch_id))
+        if self._sorted_held_ids[0] != self.change_count:
+            ranch_ids = sorted(self._held_ranch_ids, key=lambda key: (not self.is_owned(key), key))
+            self._sorted_held_ids = self.change_count, ranch_ids
+        return self._sorted_held_ids[1].copy()
 
     def _update_ranch(self, ranch_id: str) -> None:
+        self.change_count += 1
         self._owners[ranch_id] = self._placement.find_owner(ranch_id, self._live_addresses)
         if self._placement.is_held_by(ranch_id, self.own_address, self._live_addresses):
             self._held_ranch_ids.add(ranch_id)

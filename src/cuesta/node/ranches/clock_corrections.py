@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from cuesta.domain.clock import Clock
 from cuesta.domain.clock_leads import MIN_STEP_S, ClockLead, ClockSegment, find_clock_lead
-from cuesta.node.ranches.registry import Ranches
+from cuesta.node.ranches.registry import LoadedRanch, Ranches
 from cuesta.reports.trackers import correct_order_times
 from cuesta.service.logs import logger
 from cuesta.service.runtime.clock import MAX_SKEW_S, VerifiedClock
@@ -26,18 +26,18 @@ class ClockCorrections:
         self._verified_clock = verified_clock
         self._segments: list[ClockSegment] = []  # Each step adds one.
         self._checked_ranch_ids: set[str] = set()
+        self._checked_ranches: list[LoadedRanch] = []  # The owned ranches when none was left to check
         self._leads: dict[str, ClockLead] = {}  # These ranches have yet to be corrected for a lead.
 
     async def rewind_ranches(self) -> None:
         if abs(self._verified_clock.get_skew_s()) > MAX_SKEW_S or not self._ranches.is_store_available:
             return
         self._detect_step()
-        ranches = {
-            each.ranch_id: each
-            for each in self._ranches.list_owned()
-            if each.ranch_id not in self._checked_ranch_ids
-        }
+        if (owned := self._ranches.list_owned()) == self._checked_ranches:
+            return
+        ranches = {ranch.ranch_id: ranch for ranch in owned if ranch.ranch_id not in self._checked_ranch_ids}
         if not ranches:
+            self._checked_ranches = owned
             return
         ahead_ids = await list_ranches_ahead(
             self._database, {key: self._clock.get_time(key) for key in ranches}
@@ -62,6 +62,7 @@ class ClockCorrections:
         step_s = offset_s - latest.offset_s
         if step_s < -MIN_STEP_S:
             self._checked_ranch_ids.clear()
+            self._checked_ranches = []
             lead = find_clock_lead(self._segments, offset_s)
             self._leads = {ranch.ranch_id: lead for ranch in self._ranches.list_owned()} if lead else {}
         if abs(step_s) > MIN_STEP_S:

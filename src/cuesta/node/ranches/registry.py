@@ -19,6 +19,7 @@ from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 from dataclasses import dataclass, field
 from math import inf
+from typing import NamedTuple
 
 from msgspec import structs
 
@@ -125,6 +126,14 @@ class LoadedRanch:
         return dev_eui in self.unapplied_records or self.reconciler.has_collar(dev_eui)
 
 
+class _RanchIndex(NamedTuple):
+    """What periodic tasks would otherwise select from all ranches, several times a second."""
+
+    ownership_change_count: int
+    owned: list[LoadedRanch]
+    unassigned_ids: list[str]  # Of loaded and unloaded ranches; see `Ownership.is_assigned`.
+
+
 class Ranches:
     def __init__(
         self,
@@ -165,12 +174,23 @@ class Ranches:
         self._started_at = time.monotonic()
         # This keeps the `used_at` of each ranch that was unloaded.
         self._unloaded_use_times: dict[str, float] = {}
+        self._index: _RanchIndex | None = None
 
     def list_all(self) -> list[LoadedRanch]:
         return list(self._ranches.values())
 
     def list_owned(self) -> list[LoadedRanch]:
-        return [ranch for ranch in self._ranches.values() if self._ownership.is_owned(ranch.ranch_id)]
+        return self._get_index().owned.copy()
+
+    def _get_index(self) -> _RanchIndex:
+        ownership = self._ownership
+        if self._index is None or self._index.ownership_change_count != ownership.change_count:
+            self._index = _RanchIndex(
+                ownership.change_count,
+                [ranch for ranch_id, ranch in self._ranches.items() if ownership.is_owned(ranch_id)],
+                [ranch_id for ranch_id in self._get_use_times() if not ownership.is_assigned(ranch_id)],
+            )
+        return self._index
 
     def is_owned(self, ranch_id: str) -> bool:
         return self._ownership.is_owned(ranch_id)
@@ -241,11 +261,12 @@ class Ranches:
 
     def get_takeover_times(self) -> dict[str, float]:
         """Return the monotonic time at which this node last used each ranch in place of its owner."""
-        now = time.monotonic()
+        since = max(time.monotonic() - MAX_TAKEOVER_AGE_S, 0)
+        ranches, unloaded_times = self._ranches, self._unloaded_use_times
         return {
-            ranch_id: used_at
-            for ranch_id, used_at in self._get_use_times().items()
-            if used_at > max(now - MAX_TAKEOVER_AGE_S, 0) and not self._ownership.is_assigned(ranch_id)
+            key: used_at
+            for key in self._get_index().unassigned_ids
+            if (used_at := ranches[key].used_at if key in ranches else unloaded_times[key]) > since
         }
 
     def record_takeovers(self, ages_s: dict[str, float]) -> None:
@@ -370,6 +391,7 @@ class Ranches:
             network = self.networks.get_ranch_network(ranch_id)
             ranch = LoadedRanch(ranch_id, self._create_reconciler(ranch_id, network), network)
             self._ranches[ranch_id] = ranch
+            self._index = None
             ranch.used_at = self._unloaded_use_times.pop(ranch_id, 0.0)
         return ranch
 
@@ -385,6 +407,7 @@ class Ranches:
     def _unload_ranch(self, ranch_id: str) -> None:
         if ranch := self._ranches.pop(ranch_id, None):
             self._unloaded_use_times[ranch_id] = ranch.used_at
+            self._index = None
         self.gateways[ranch_id].clear_pending()
 
     def drain_contacts(self, ranch: LoadedRanch, routine_fraction: float = 1.0) -> None:
