@@ -196,3 +196,20 @@ async def test_one_statement_commits_or_reports_its_lock_timeout(database):
             await database.commit(statement, "a:1", lock_timeout_s=0.05)
     assert (await database.commit(statement, "b:1"))[0]["address"] == "b:1"
     assert list(await list_nodes(database)) == ["b:1"]
+
+
+async def test_slow_urgent_transactions_share_one_connection_for_preemption(database, database_url):
+    async def run_slowly():
+        async with database.write(priority="urgent") as connection:
+            await connection.execute("SELECT pg_advisory_xact_lock_shared(7)")
+
+    query = """SELECT count(*) FROM pg_stat_activity
+        WHERE datname = current_database() AND query LIKE '%pg_blocking_pids%' AND pid <> pg_backend_pid()"""
+    async with connect_database(database_url) as connection:
+        await connection.execute("SELECT pg_advisory_lock(7)")
+        transactions = asyncio.gather(*(run_slowly() for _ in range(4)))
+        await wait_until("a transaction looks for its blockers", lambda: connection.fetchval(query))
+        await asyncio.sleep(0.3)
+        assert await connection.fetchval(query) <= 1
+        await connection.execute("SELECT pg_advisory_unlock(7)")
+        await transactions

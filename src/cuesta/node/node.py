@@ -7,6 +7,7 @@ its ranches to its peers before it closes the port, so a restart fails no reques
 import asyncio
 import zlib
 from contextlib import suppress
+from math import inf
 
 from cuesta.api.load_balancers import STAMP_PROCEDURE, LoadBalancers, Stamp
 from cuesta.domain.clock import Clock
@@ -60,7 +61,7 @@ from cuesta.service.overload import (
     TICK_INTERVAL_S,
 )
 from cuesta.service.runtime.clock import VerifiedClock
-from cuesta.service.runtime.loop_monitor import LoopMonitor
+from cuesta.service.runtime.loop_monitor import CpuContention, LoopMonitor
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.service.settings import AcceptedTokens, NodeSettings
 from cuesta.service.webhooks.endpoint import WebhookEndpoint
@@ -181,12 +182,14 @@ class Node:
             self._loop_monitor,
             self.clock,
         )
+        contention = CpuContention()
         self.api_admission = ApiAdmission(
             lambda: max(
                 self.connections.late_receipts_reported_at,
                 min(ingestion.deadlines.late_commit_at, self._loop_monitor.overloaded_at),
             ),
-            lambda: self._loop_monitor.overloaded_at,
+            # With idle CPUs, the API's workers do not cause the overload, and limiting them would not end it.
+            lambda: self._loop_monitor.overloaded_at if contention.is_contended() else -inf,
         )
         self._router = WebhookRouter(
             ownership, ranches, ingestion, self._directory, late_reports, peers, outcomes, self._hints

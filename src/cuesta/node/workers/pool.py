@@ -238,6 +238,7 @@ class WorkerPool:
                 scope, self._node.get_latest_pause(), self._node.load_balancers
             )
             is_urgent, receive = await detect_urgency(scope, receive)
+            scope["is_urgent"] = is_urgent
             running_count = sum(each.request_counts.total() for each in self._interactive_workers)
             async with self._node.api_admission.admit_request(ranch_id, scope, is_urgent, running_count):
                 with (
@@ -245,7 +246,6 @@ class WorkerPool:
                     if is_urgent
                     else nullcontext() as has_slot
                 ):
-                    scope["is_urgent"] = has_slot
                     worker = self._urgent_worker if has_slot else self._select_worker(ranch_id, scope)
                     await worker.relay_request(
                         ranch_id, scope, _Request(receive, send, arrival, clock_offset_s, [])

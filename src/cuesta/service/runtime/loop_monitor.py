@@ -15,6 +15,8 @@ _MIN_PAUSE_S = SILENCE_TIMEOUT_S - HEARTBEAT_INTERVAL_S
 _MAX_BUSY_STALL_S = 5.0  # After a longer stall, a client can have given up.
 # A mean covers about half a second.
 _SAMPLE_WEIGHT = 0.1
+_CONTENTION_INTERVAL_S = 1.0
+_MAX_WAIT_RATIO = 0.4  # This is the wait for a CPU, relative to the time on one.
 _MAX_STATISTICS_BYTES = 128
 
 
@@ -34,13 +36,35 @@ def _open_scheduler_statistics(process_id: int) -> int:
     return os.open("/proc/self/schedstat", os.O_RDONLY)
 
 
-def _read_runnable_time_s() -> float:
-    """Return the time for which the main thread has run, or has waited for a CPU."""
+def _read_scheduler_times_s() -> tuple[float, float]:
+    """Return the times for which the main thread has run, and has waited for a CPU."""
     try:
         content = os.pread(_open_scheduler_statistics(os.getpid()), _MAX_STATISTICS_BYTES, 0)
-        return sum(map(int, content.split()[:2])) / 1e9
     except OSError:
-        return nan
+        return nan, nan
+    run_ns, wait_ns = content.split()[:2]
+    return int(run_ns) / 1e9, int(wait_ns) / 1e9
+
+
+def _read_runnable_time_s() -> float:
+    return sum(_read_scheduler_times_s())
+
+
+class CpuContention:
+    """Detects that other processes delay this one. If the system does not report that, they may."""
+
+    def __init__(self) -> None:
+        self._is_contended = True
+        self._measured_at = -inf
+        self._times_s = _read_scheduler_times_s()
+
+    def is_contended(self) -> bool:
+        if (now := time.monotonic()) > self._measured_at + _CONTENTION_INTERVAL_S:
+            previous_run_s, previous_wait_s = self._times_s
+            run_s, wait_s = self._times_s = _read_scheduler_times_s()
+            self._is_contended = not wait_s - previous_wait_s < _MAX_WAIT_RATIO * (run_s - previous_run_s)
+            self._measured_at = now
+        return self._is_contended
 
 
 class LoopMonitor:

@@ -10,7 +10,7 @@ from typing import Literal
 
 import asyncpg
 
-from cuesta.storage.connection.primary import SERVER_ERRORS, Connection, Primary, open_connection
+from cuesta.storage.connection.primary import SERVER_ERRORS, Connection, Primary
 
 # "urgent_bulk" aborts preemptible transactions too, but can take long, so an urgent one aborts it.
 Priority = Literal["urgent", "urgent_bulk", "normal", "preemptible"]
@@ -61,20 +61,16 @@ async def preempt_blockers(
     if not (names := [f"cuesta {each}" for each in _ABORTED_PRIORITIES.get(priority, ())]):
         yield
         return
-    task = asyncio.create_task(_terminate_periodically(primary.url, connection.get_server_pid(), names))
+    task = asyncio.create_task(_terminate_periodically(primary, connection.get_server_pid(), names))
     try:
         yield
     finally:
         task.cancel()
 
 
-async def _terminate_periodically(url: str, blocked_pid: int, application_names: list[str]) -> None:
+async def _terminate_periodically(primary: Primary, blocked_pid: int, application_names: list[str]) -> None:
     await asyncio.sleep(GRACE_PERIOD_S)
-    with suppress(*SERVER_ERRORS):  # The urgent transaction reports an outage.
-        connection = await open_connection(url)  # Blocked transactions can occupy the whole pool.
-        try:
-            while True:
-                await connection.execute(_TERMINATE_BLOCKERS, blocked_pid, application_names)
-                await asyncio.sleep(GRACE_PERIOD_S / 2)
-        finally:
-            connection.terminate()
+    while primary.is_open:
+        with suppress(*SERVER_ERRORS):  # The urgent transaction reports an outage.
+            await primary.execute_unqueued(_TERMINATE_BLOCKERS, blocked_pid, application_names)
+        await asyncio.sleep(GRACE_PERIOD_S / 2)

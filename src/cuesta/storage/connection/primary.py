@@ -123,6 +123,8 @@ class Primary:
         self._rollbacks: set[asyncio.Task[None]] = set()
         self._idle: list[tuple[Connection, float]] = []  # Each has the time of its latest use.
         self._connection_released = asyncio.Event()
+        self._spare: Connection | None = None
+        self._spare_lock = asyncio.Lock()
         self._server_full_until = 0.0
         self._barrier_lock = asyncio.Lock()
         self._next_barrier: asyncio.Task[bool] | None = None
@@ -135,7 +137,7 @@ class Primary:
 
     def close(self) -> None:
         self._heartbeats.cancel()
-        for connection in (self._control, *self._connections):
+        for connection in filter(None, (self._control, self._spare, *self._connections)):
             connection.terminate()
 
     @asynccontextmanager
@@ -204,6 +206,15 @@ class Primary:
         self._connection_released.set()
         self.admission.release(slot)
 
+    async def execute_unqueued(self, statement: str, *arguments: object) -> None:
+        """Bypass the pool, which blocked transactions can occupy. A heartbeat closes the connection."""
+        async with self._spare_lock:
+            if self._spare is None or self._spare.is_closed():
+                self._spare = await open_connection(self.url)
+            if not self.is_open:
+                self._spare.terminate()
+            await self._spare.execute(statement, *arguments)
+
     async def wait_for_replication(self, barrier: asyncio.Task[bool] | None = None) -> None:
         """Wait for `barrier`, or else for one that starts after this call. Concurrent callers share one."""
         if not await asyncio.shield(barrier or self.schedule_barrier()):
@@ -239,6 +250,9 @@ class Primary:
                     await connection.execute("SELECT")
 
     def _close_unused_connections(self) -> None:
+        if self._spare and not self._spare_lock.locked():
+            self._spare.terminate()
+            self._spare = None
         while len(self._idle) > 1 and time.monotonic() - self._idle[0][1] > IDLE_TIMEOUT_S:
             connection, _ = self._idle.pop(0)
             del self._connections[connection]
