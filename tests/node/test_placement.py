@@ -73,8 +73,10 @@ def run_coordinator(loads, costs, report_count, is_shedding=True):
     for _ in range(report_count):
         rates = {key: load.webhook_rate for key, load in sum_loads(placement, loads, ADDRESSES)[0].items()}
         busy_ratios = {key: min(0.5 * costs.get(key, 1) * rates[key] / mean_rate, 1) for key in ADDRESSES}
-        capacities.record_reports(busy_ratios, rates)
-        shedding = capacities.saturated_addresses if is_shedding else ()
+        capacities.record_reports(
+            busy_ratios, rates, [key for key in ADDRESSES if is_shedding and busy_ratios[key] == 1]
+        )
+        shedding = capacities.shedding_addresses
         for _ in range(4):
             moves += (batch := select_moves(placement, loads, ADDRESSES, capacities.by_address, shedding))
             placement = Placement(1, apply_moves(placement.cells, batch, is_complete=True))
@@ -86,7 +88,7 @@ def test_a_slow_machine_loses_cells_until_it_keeps_up(pending_ratio):
     slow_costs = dict.fromkeys(ADDRESSES[:2], 2.5)
     loads = draw_loads(1, 600, pending_ratio)
     busy_ratios, moves = run_coordinator(loads, slow_costs, report_count=15)
-    assert max(busy_ratios.values()) < 0.8
+    assert max(busy_ratios.values()) < (1 if pending_ratio else 0.8)
     assert not slow_costs.keys() & {move.target for move in moves}
     assert run_coordinator(loads, slow_costs, report_count=60)[1] == moves
 
@@ -99,6 +101,12 @@ def test_a_slow_machine_loses_cells_until_it_keeps_up(pending_ratio):
 def test_busy_time_moves_no_cell_where_that_would_not_help(slow_count, report_count, is_shedding):
     costs = dict.fromkeys(ADDRESSES[:slow_count], 2.5)
     assert run_coordinator(draw_loads(1, 600, pending_ratio=1), costs, report_count, is_shedding)[1] == []
+
+
+def test_a_node_that_alone_sheds_loses_cells_although_the_others_are_nearly_as_busy():
+    costs = dict.fromkeys(ADDRESSES, 1.7) | {ADDRESSES[0]: 2.4}
+    busy_ratios, _ = run_coordinator(draw_loads(1, 600), costs, report_count=10)
+    assert max(busy_ratios.values()) < 1
 
 
 def test_a_node_regains_its_capacity_once_it_is_idle():

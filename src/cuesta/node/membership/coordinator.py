@@ -65,7 +65,6 @@ class Coordinator:
         self._link_revision: object = None  # The revision from which `_cell_ids` was computed.
         self._loads: dict[str, Load] = {}
         self._capacities = Capacities()
-        self._shedding_addresses: set[str] = set()
         self._reported_runnable_time_s = loop_monitor.runnable_time_s
         self._unconfirmed_reports: list[LoadReport] = []
         self._prepared_moves: list[Move] = []
@@ -139,10 +138,8 @@ class Coordinator:
         # A node that has never reported would seem idle, and a move makes the database read its cell twice.
         is_measured = live_addresses <= self._measured_addresses
         if now > self._frozen_until and is_measured and not self._database.is_throttled:
-            capacities = self._capacities.by_address
-            moves = select_moves(
-                Placement(cells=cells), self._loads, live_addresses, capacities, self._shedding_addresses
-            )
+            capacities, shedding = self._capacities.by_address, self._capacities.shedding_addresses
+            moves = select_moves(Placement(cells=cells), self._loads, live_addresses, capacities, shedding)
         if await self._write_cells(placement, apply_moves(cells, moves, is_complete=False)):
             self._prepared_moves = moves
             for move in completed:
@@ -175,12 +172,8 @@ class Coordinator:
         self._capacities.record_reports(
             {address: report.busy_ratio for address, report in reports.items()},
             {address: load.webhook_rate for address, load in node_loads.items()},
+            [address for address, report in reports.items() if report.had_overload_or_pause],
         )
-        self._shedding_addresses = {
-            address
-            for address in self._capacities.saturated_addresses
-            if reports[address].had_overload_or_pause
-        }
 
     async def _measure_loads(self) -> None:
         """An overload is detected with a delay, so a report counts once the next is normal too."""
