@@ -68,8 +68,8 @@ async def test_a_cancelled_request_leaves_no_slot_occupied(is_granted_first):
 @pytest.mark.parametrize(
     ("delay_s", "throttled_classes"),
     [
-        (0.01, []),
-        (0.035, [WorkClass.BACKGROUND]),
+        (0.03, []),
+        (0.058, [WorkClass.BACKGROUND]),
         (0.2, [WorkClass.NORMAL, WorkClass.READ, WorkClass.BACKGROUND]),
     ],
 )

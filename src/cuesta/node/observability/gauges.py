@@ -39,10 +39,12 @@ class StateCollector(Collector):
     def collect(self) -> Iterator[Metric]:
         owned = self.ranches.list_owned()
         is_disk_full = self.database.is_disk_full
+        is_throttled = self.database.background.is_throttled
         is_available = self.ranches.is_store_available and not is_disk_full
         for name, description, value in [
             ("store_available", "1 if the database answers and can write.", is_available),
             ("store_disk_full", "1 if a write recently failed for lack of disk space.", is_disk_full),
+            ("store_throttled", "1 while a slow database defers background work.", is_throttled),
             ("clock_valid", "0 while clock skew stops this node.", not self.verified_clock.find_fault()),
             ("clock_skew_seconds", "Lead over the database's clock.", self.verified_clock.get_skew_s()),
             ("event_loop_lag_seconds", "Mean delay of the event loop.", self.loop_monitor.mean_lag_s),

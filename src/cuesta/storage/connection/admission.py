@@ -29,12 +29,15 @@ class _Policy(NamedTuple):
 
 
 class WorkClass(Enum):
-    """In descending priority. One connection of a pool is reserved for URGENT."""
+    """In descending priority. One connection of a pool is reserved for URGENT.
+
+    Group commit alone can add 20 ms on a busy primary, so each target is well above that.
+    """
 
     URGENT = _Policy(inf, inf, inf)
-    NORMAL = _Policy(0.060, 0.25, inf)
-    READ = _Policy(0.040, 0.125, inf)
-    BACKGROUND = _Policy(0.025, 0.05, 2)
+    NORMAL = _Policy(0.080, 0.25, inf)
+    READ = _Policy(0.060, 0.125, inf)
+    BACKGROUND = _Policy(0.040, 0.05, 2)
 
 
 @dataclass(slots=True, eq=False)
