@@ -17,6 +17,7 @@ from cuesta.storage.contacts.contacts import (
     upsert_contacts,
     write_contacts,
 )
+from tests.support.fences import create_paddock
 from tests.support.storage import COWS, START, RanchDriver, build_contact
 
 ROUTINE, UPSERTED = COWS[:2]
@@ -124,6 +125,62 @@ async def test_a_routine_write_equals_the_upsert(ranch, monkeypatch, seed):
         await upsert_contacts(database, [structs.replace(contact, dev_eui=UPSERTED)], None)
         assert await read_collar_records(database, ROUTINE) == await read_collar_records(database, UPSERTED)
     assert 0.1 * STEP_COUNT < len(upserted) < 0.85 * STEP_COUNT
+
+
+def build_report(seen_at, containment=Containment.CONTAINED, **values):
+    defaults = {"position": (int(seen_at) % 99, 1), "position_at": seen_at, "position_sent_at": seen_at}
+    versions = {"reported_version": 1, "reported_stored_version": 0}
+    return build_contact(ROUTINE, seen_at, containment=containment, **defaults | versions | values)
+
+
+def build_unlogged_report(seen_at, containment=Containment.CONTAINED, **values):
+    """Its log entry counts only during an escape."""
+    contact = build_report(seen_at, containment, **values)
+    return structs.replace(contact, containment_reports=(), inside_reports=contact.containment_reports)
+
+
+SEQUENCES = {
+    "delayed position after an erasure": [
+        build_unlogged_report(START + 1),
+        OTHER_WRITES[0],
+        build_unlogged_report(START + 300, position=None),
+        build_unlogged_report(START + 600, position_sent_at=START - 300),
+    ],
+    "return that only an inside report shows": [
+        build_report(START + 1, Containment.ESCAPED),
+        build_report(START + 300, containment_reports=()),
+        build_unlogged_report(START + 600),
+    ],
+    "return behind a repeated escape": [
+        build_report(START + 1, Containment.ESCAPED),
+        build_report(
+            START + 600,
+            Containment.ESCAPED,
+            containment_reports=(),
+            inside_reports=build_report(START + 300).containment_reports,
+        ),
+    ],
+    "first valid fix outside a new fence": [
+        build_report(START + 300, Containment.NOT_ENTERED, position_at=START - 300),
+        build_report(START + 600, Containment.NOT_ENTERED),
+    ],
+}
+
+
+@pytest.mark.parametrize("steps", SEQUENCES.values(), ids=SEQUENCES)
+async def test_a_repeated_status_that_changes_another_record_gets_the_upsert(ranch, steps):
+    database = ranch.database
+    await ranch.save("cows", create_paddock(1))
+    await ranch.acknowledge(ROUTINE, UPSERTED)
+    for step in steps:
+        if callable(step):
+            async with database.write() as connection:
+                for dev_eui in ROUTINE, UPSERTED:
+                    await step(connection, dev_eui, START + 100)
+            continue
+        await write_contacts(database, [step])
+        await upsert_contacts(database, [structs.replace(step, dev_eui=UPSERTED)], None)
+        assert await read_collar_records(database, ROUTINE) == await read_collar_records(database, UPSERTED)
 
 
 async def test_a_former_ranch_cannot_repeat_the_status_of_a_transferred_collar(ranch):
