@@ -65,6 +65,6 @@ async def test_a_listener_is_called_once_for_a_committed_change_and_not_for_any_
 
 async def test_nodes_register_and_leave(database):
     for address in ("a:1", "b:2", "a:1"):
-        await register_node(database, address)
+        await register_node(database, address, 1)
     await remove_node(database, "b:2")
     assert list(await list_nodes(database)) == ["a:1"]

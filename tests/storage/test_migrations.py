@@ -3,15 +3,23 @@
 import json
 import shutil
 import zipfile
+from contextlib import nullcontext
 
 import pytest
 
 from cuesta.storage.backups.backup import restore_backup, write_backup
 from cuesta.storage.backups.backup_files import open_backup_file
 from cuesta.storage.connection import primary
-from cuesta.storage.errors import BackupError
+from cuesta.storage.connection.nodes import list_nodes, register_node
+from cuesta.storage.errors import BackupError, SchemaError
 from cuesta.storage.maintenance import schema
-from cuesta.storage.maintenance.upgrade import is_schema_current, migrate
+from cuesta.storage.maintenance.upgrade import (
+    OutdatedNodesError,
+    is_schema_current,
+    migrate,
+    remove_outdated_nodes,
+    verify_schema,
+)
 from tests.support.storage import FLEET_KEY
 
 
@@ -35,6 +43,41 @@ async def test_a_migration_with_a_lower_prefix_is_applied_later(migration_direct
     await migrate(database)
     assert await is_schema_current(database)
     assert await database.fetch("SELECT late FROM installation") == [("late",)]
+
+
+async def test_a_migration_waits_only_for_the_nodes_that_it_would_break(migration_directory, database):
+    number = schema.get_schema_number()
+    await register_node(database, "previous:8000", number)
+    await register_node(database, "older:8000", number - 1)
+    (migration_directory / f"9000_new.from-{number:04}.sql").write_text("CREATE TABLE new_table ()")
+    with pytest.raises(OutdatedNodesError, match="on older:8000;"):
+        await migrate(database)
+    await remove_outdated_nodes(database, lambda address: True)
+    await migrate(database)
+    assert list(await list_nodes(database)) == ["previous:8000"]
+    (migration_directory / "9001_breaking.sql").write_text("DROP TABLE new_table")
+    with pytest.raises(OutdatedNodesError, match="on previous:8000;"):
+        await migrate(database)
+
+
+@pytest.mark.parametrize(
+    ("suffix", "is_supported"), [(".from-0001", True), (".from-8999", False), ("", False)]
+)
+async def test_a_release_starts_only_on_a_later_schema_that_supports_it(
+    migration_directory, database, tmp_path, suffix, is_supported
+):
+    await write_backup(database, tmp_path / "backup.zip", FLEET_KEY)
+    digest = schema.compute_compatibility_digest()
+    (path := migration_directory / f"9000_new{suffix}.sql").write_text("CREATE TABLE new_table ()")
+    await migrate(database)
+    assert (schema.compute_compatibility_digest() == digest) == bool(suffix)
+    path.unlink()
+    assert await is_schema_current(database) == is_supported
+    for start in migrate, verify_schema:
+        with nullcontext() if is_supported else pytest.raises(SchemaError, match="9000_new"):
+            await start(database)
+    with pytest.raises(SchemaError, match="9000_new"):
+        await restore_backup(database, tmp_path / "backup.zip", replace=True, fleet_key=FLEET_KEY)
 
 
 @pytest.mark.parametrize("schema_version", [1, 10])

@@ -14,7 +14,6 @@ from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.cluster.tasks import wait_until
 from cuesta.node.runtime.migration import RETRY_INTERVAL_S, has_node_exited
 from cuesta.storage.backups.backup import write_backup
-from cuesta.storage.connection.nodes import register_node
 from cuesta.storage.maintenance.schema import apply_migrations, list_migration_ids
 from cuesta.storage.maintenance.upgrade import OutdatedNodesError, is_schema_current, migrate
 from tests.support.cluster import send_request
@@ -47,7 +46,7 @@ async def test_silent_node_blocks_the_migration_until_the_operator_removes_it(op
 
 async def test_no_command_migrates_under_a_running_node(open_database, database_url, tmp_path):
     database = await create_previous_schema(open_database(database_url))
-    await register_node(database, "running:8000")
+    await database.commit("INSERT INTO nodes VALUES ('running:8000', now())")
     await write_backup(database, path := tmp_path / "backup.zip", FLEET_KEY)
     restore = partial(restore_database, fleet_key=FLEET_KEY.hex())
     for command, argument in [(prune_database, 30), (restore, path), (forget_node, "running:8000")]:

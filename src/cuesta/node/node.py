@@ -5,7 +5,6 @@ its ranches to its peers before it closes the port, so a restart fails no reques
 """
 
 import asyncio
-import zlib
 from contextlib import suppress
 from math import inf
 
@@ -71,14 +70,14 @@ from cuesta.service.webhooks.sources import SOURCES_PROCEDURE, WebhookSources
 from cuesta.service.webhooks.webhook import Webhook
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import StoreUnavailableError
-from cuesta.storage.maintenance.schema import list_migration_ids
+from cuesta.storage.maintenance.schema import compute_compatibility_digest
 from cuesta.storage.networks.records import NETWORKS_CHANGE_ID
 from cuesta.storage.ranches.ranch_records import list_ranch_ids
 
 STARTUP_RETRY_INTERVAL_S = 0.2
 SHUTDOWN_WRITE_TIMEOUT_S = 2.0
-# A node of another schema version does not answer this path, so nothing is forwarded to it.
-PEER_PATH = f"/internal/schema-{zlib.crc32(' '.join(list_migration_ids()).encode()):08x}/peer"
+# A node of an incompatible release does not answer this path, so nothing is forwarded to it.
+PEER_PATH = f"/internal/schema-{compute_compatibility_digest()}/peer"
 _CONNECT_PROCEDURE = "connect_peer"
 _USED_RANCHES_PROCEDURE = "list_recently_used"
 

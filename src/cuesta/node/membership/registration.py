@@ -14,6 +14,8 @@ from cuesta.storage.connection.nodes import (
     terminate_abandoned_sessions,
 )
 from cuesta.storage.errors import StoreUnavailableError
+from cuesta.storage.maintenance.schema import get_schema_number
+from cuesta.storage.maintenance.upgrade import verify_schema
 
 REGISTRATION_INTERVAL_S = 5.0
 REGISTRATION_LIFETIME_S = 3600.0  # A failed node is listed as down for this long, and is then forgotten.
@@ -26,7 +28,8 @@ class Registration:
         self._address = address
         self._peers = peers
         self._tasks = tasks
-        self._is_registered = False
+        self._schema_number = get_schema_number()
+        self._is_registered = self._is_schema_verified = False
 
     def start_tasks(self) -> None:
         self._tasks.start_periodic(self._terminate_abandoned_sessions, PROBE_INTERVAL_S)
@@ -42,8 +45,11 @@ class Registration:
 
     async def exchange_registrations(self) -> None:
         """Register this node, and connect to the other registered nodes."""
-        await register_node(self._database, self._address)
+        await register_node(self._database, self._address, self._schema_number)
         self._is_registered = True
+        if not self._is_schema_verified:
+            await verify_schema(self._database)
+            self._is_schema_verified = True
         addresses = [
             address
             for address, age_s in (await list_nodes(self._database)).items()

@@ -1,4 +1,4 @@
-"""Migrates the database when a node starts, as soon as no node of the previous release can be running."""
+"""Migrates the database when a node starts, as soon as no node that this would break can be running."""
 
 import asyncio
 import socket
@@ -6,9 +6,11 @@ from functools import partial
 
 from cuesta.service.logs import logger
 from cuesta.storage.connection.database import Database
+from cuesta.storage.errors import LockTimeoutError
 from cuesta.storage.maintenance.upgrade import OutdatedNodesError, migrate, remove_outdated_nodes
 
 RETRY_INTERVAL_S = 0.5
+LOCK_RETRY_INTERVAL_S = 2.0  # Each attempt delays the serving nodes.
 
 
 async def wait_and_migrate(database_url: str, own_address: str) -> None:
@@ -23,6 +25,9 @@ async def wait_and_migrate(database_url: str, own_address: str) -> None:
                 if str(error) != logged_reason:
                     logged_reason = str(error)
                     logger.warning("waiting_to_migrate", reason=logged_reason)
+            except LockTimeoutError as error:
+                logger.warning("waiting_to_migrate", reason=f"a long transaction uses a table: {error}")
+                await asyncio.sleep(LOCK_RETRY_INTERVAL_S)
             await asyncio.sleep(RETRY_INTERVAL_S)
 
 

@@ -4,13 +4,13 @@ from cuesta.storage.connection.database import Database
 from cuesta.storage.connection.preemption import TERMINATE_ABANDONED_SESSIONS
 
 
-async def register_node(database: Database, address: str) -> None:
+async def register_node(database: Database, address: str, schema_number: int) -> None:
     """Add a node, or renew its registration."""
-    async with database.write() as connection:
-        await connection.execute(
-            "INSERT INTO nodes VALUES ($1, now()) ON CONFLICT (address) DO UPDATE SET seen_at = now()",
-            address,
-        )
+    statement = """
+        INSERT INTO nodes VALUES ($1, now(), $2)
+        ON CONFLICT (address) DO UPDATE SET (seen_at, schema_number) = (now(), $2)
+    """
+    await database.commit(statement, address, schema_number)
 
 
 async def list_nodes(database: Database) -> dict[str, float]:

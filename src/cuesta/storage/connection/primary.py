@@ -61,6 +61,7 @@ SERVER_ERRORS = (
     asyncpg.TransactionTimeoutError,
     asyncpg.LockNotAvailableError,
     asyncpg.TransactionRollbackError,
+    asyncpg.InvalidCachedStatementError,  # A migration has changed a table. The cache is now empty.
 )
 
 _SERVER_SETTINGS = {

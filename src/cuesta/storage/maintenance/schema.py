@@ -4,8 +4,11 @@ The database records each id that it has applied. Every other migration is appli
 even if its id sorts before an applied one. A released file must therefore never be renamed or edited.
 """
 
-from collections.abc import Sequence
+import re
+from collections.abc import Iterable, Sequence
 from importlib.resources import files
+from math import inf
+from zlib import crc32
 
 import asyncpg
 
@@ -15,6 +18,8 @@ from cuesta.storage.errors import SchemaError
 MIGRATION_DIRECTORY = files("cuesta.storage") / "migrations"
 
 _MIGRATION_LOCK_KEY = int.from_bytes(b"cuesta")
+# Releases whose last migration is 0390 or later keep working during and after 0400_name.from-0390.sql.
+_COMPATIBILITY_PATTERN = re.compile(r"\.from-(\d+)$")
 
 # Releases 0.1.0 and 0.2.0 recorded only a schema version. Version N consists of the first N of these ids.
 NUMBERED_MIGRATION_IDS = (
@@ -31,9 +36,33 @@ NUMBERED_MIGRATION_IDS = (
 )
 
 
+class LaterSchemaError(SchemaError):
+    def __init__(self, unknown_ids: Iterable[str]) -> None:
+        super().__init__(
+            f"the database has migrations of a later release ({', '.join(unknown_ids)}); upgrade cuesta"
+        )
+
+
 def list_migration_ids() -> list[str]:
     names = [path.name for path in MIGRATION_DIRECTORY.iterdir()]
     return sorted(name.removesuffix(".sql") for name in names if name.endswith(".sql"))
+
+
+def get_schema_number() -> int:
+    """Return the number of this release's last migration."""
+    return int(list_migration_ids()[-1].partition("_")[0])
+
+
+def find_min_schema_number(migration_ids: Iterable[str]) -> float:
+    """Return the lowest `get_schema_number` of a release that keeps working after `migration_ids`."""
+    matches = map(_COMPATIBILITY_PATTERN.search, migration_ids)
+    return max((int(match[1]) if match else inf for match in matches), default=0)
+
+
+def compute_compatibility_digest() -> str:
+    """Return a value that is equal for all releases whose nodes can run together."""
+    ids = [each for each in list_migration_ids() if not _COMPATIBILITY_PATTERN.search(each)]
+    return f"{crc32(' '.join(ids).encode()):08x}"
 
 
 def list_first_migration_ids(count: int) -> list[str]:
@@ -59,9 +88,7 @@ async def apply_migrations(connection: Connection, migration_ids: Sequence[str])
     await lock_migrations(connection)
     applied_ids = await list_applied_migration_ids(connection)
     if unknown_ids := list_unknown_migration_ids(applied_ids):
-        raise SchemaError(
-            f"the database has migrations of a later release ({', '.join(unknown_ids)}); upgrade cuesta"
-        )
+        raise LaterSchemaError(unknown_ids)
     pending_ids = [migration_id for migration_id in migration_ids if migration_id not in applied_ids]
     if pending_ids:
         await _create_migration_table(connection)
