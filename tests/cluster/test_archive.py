@@ -421,3 +421,27 @@ def test_an_interrupted_encryption_keeps_the_plain_object_and_can_be_repeated(bu
     [name] = bucket.list_objects("")
     bucket.download_stream(name, output := BytesIO())
     assert (name, output.getvalue()) == (f"{format_stem(1)}.zst.age", content)
+
+
+def test_an_upload_takes_the_waiting_segments_in_order_up_to_a_failure(bucket, tmp_path, monkeypatch):
+    (status_directory := tmp_path / "pg_wal/archive_status").mkdir(parents=True)
+    (tmp_path / "global").mkdir()
+    (tmp_path / "global/pg_control").write_bytes(bytes(8))
+    for number in range(1, 7):
+        (tmp_path / "pg_wal" / format_segment(number)).write_bytes(bytes([number]))
+        if number != 6:  # This one is still being written.
+            (status_directory / f"{format_segment(number)}.ready").touch()
+
+    def upload_until(failing_number, first_number):
+        def upload_stream(stem, source):
+            if stem == format_stem(failing_number):
+                raise ClusterError("the bucket does not answer")
+            Bucket.upload_stream(bucket, stem, source)
+
+        monkeypatch.setattr(bucket, "upload_stream", upload_stream)
+        upload_wal_file(bucket, tmp_path / "pg_wal" / format_segment(first_number))
+        done_numbers = sorted(int(path.stem[-1]) for path in status_directory.glob("*.done"))
+        return len(bucket.list_objects("wals/")), done_numbers
+
+    assert upload_until(4, first_number=1) == (3, [2, 3])
+    assert upload_until(0, first_number=4) == (5, [2, 3, 5])

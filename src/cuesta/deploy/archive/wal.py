@@ -30,6 +30,7 @@ MAX_PENDING_SEGMENT_COUNT = 16
 DOWNLOAD_ATTEMPT_COUNT = 3
 EXIT_NOT_FOUND = 100  # No other failure of the command line has this status.
 
+_MAX_FOLLOWING_SEGMENT_COUNT = 31  # PostgreSQL's time of the last upload then stays current.
 _TIMELINE_DIGIT_COUNT = 8
 _DIRECTORY_DIGIT_COUNT = 16
 _SEGMENTS_PER_DIRECTORY = 2**32 // SEGMENT_BYTES
@@ -86,7 +87,26 @@ def _read_system_id(bucket: Bucket) -> int | None:
 
 
 def upload_wal_file(bucket: Bucket, path: Path) -> None:
+    """Upload `path`, and then the segments that wait behind it, because starting this program takes longer.
+
+    They are uploaded in order, so the archive has no gap. PostgreSQL skips a file that is marked as done.
+    """
     claim_archive(bucket, *_SYSTEM_ID.unpack_from((path.parent.parent / "global/pg_control").read_bytes()))
+    _upload_file(bucket, path)
+    if not _SEGMENT_PATTERN.fullmatch(path.name):
+        return
+    timeline, first_number = get_timeline(path.name), get_segment_number(path.name) + 1
+    # PostgreSQL repeats a failed upload, and reports its error.
+    with suppress(ClusterError, FileNotFoundError):
+        for number in range(first_number, first_number + _MAX_FOLLOWING_SEGMENT_COUNT):
+            name = format_segment_name(timeline, number)
+            if not (status_path := path.parent / "archive_status" / f"{name}.ready").exists():
+                return
+            _upload_file(bucket, path.with_name(name))
+            status_path.rename(status_path.with_suffix(".done"))
+
+
+def _upload_file(bucket: Bucket, path: Path) -> None:
     if _SEGMENT_PATTERN.fullmatch(path.name) and _is_archived(bucket, path.name):
         return  # A primary that has resumed from a snapshot writes other records under the same name.
     # The file is read first, because a failed read must not replace another host's upload with a part of it.
