@@ -1,6 +1,6 @@
 """Installs three hosts under systemd by the manual, upgrades them under load, and injects faults.
 
-Usage, as root in a clone: python -m benchmarks.production_hosts DIRECTORY [--only upgrade|outages|restores]
+Usage, as root in a clone: python -m benchmarks.production_hosts DIRECTORY [--only PART]
 It needs debootstrap, systemd-nspawn and 20 GB. DIRECTORY caches the image, and gets the hosts' journals.
 """
 
@@ -14,8 +14,10 @@ from pathlib import Path
 from benchmarks.production_hosts.containers import BRIDGE, BRIDGE_ADDRESS
 from benchmarks.production_hosts.image import build_image, run_shell
 from benchmarks.production_hosts.manual import Operator
-from benchmarks.production_hosts.outages import run_outages, run_upgrade
+from benchmarks.production_hosts.outages import run_layouts, run_outages, run_upgrade
 from benchmarks.production_hosts.restores import run_restores
+
+PARTS = "upgrade", "outages", "restores", "layouts"
 
 
 async def run_hosts(options):
@@ -30,7 +32,7 @@ async def run_hosts(options):
             container.replace_disk()
             await container.power_on()
         await operator.start_object_store()
-        parts = [options.only] if options.only else ["upgrade", "outages", "restores"]
+        parts = [options.only] if options.only else PARTS
         await (operator.install_previous_release() if "upgrade" in parts else operator.install_everywhere())
         os.environ["SSL_CERT_FILE"] = str(operator.output_directory / "public-authority.crt")
         bench_options = f"--collars {options.collars} --rate {options.rate}"
@@ -41,6 +43,8 @@ async def run_hosts(options):
         await operator.wait_until_checks_pass()
         if "restores" in parts:
             await run_restores(operator)
+        if "layouts" in parts:
+            await run_layouts(operator, bench_options)
     finally:
         for container in operator.containers:
             await container.save_journal()
@@ -53,7 +57,7 @@ async def run_hosts(options):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=lambda text: Path(text).resolve())
-    parser.add_argument("--only", choices=["upgrade", "outages", "restores"])
+    parser.add_argument("--only", choices=PARTS)
     parser.add_argument("--collars", type=int, default=20_000)
     parser.add_argument("--rate", type=int, default=1100, help="webhooks per second")
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)

@@ -5,7 +5,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-PREVIOUS_RELEASE = "99cc076"
+PREVIOUS_RELEASE = "e216e44c"
 PACKAGES = "systemd,systemd-sysv,dbus,python3,python3-venv,ca-certificates,iproute2,procps"
 REPOSITORY = Path(__file__).parents[2]
 DOWNLOAD_SCRIPT = """

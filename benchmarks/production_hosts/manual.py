@@ -18,7 +18,6 @@ AWS_ACCESS_KEY_ID=test
 AWS_SECRET_ACCESS_KEY=test
 AWS_EC2_METADATA_DISABLED=true
 """
-RENDER_ARGUMENTS = f"deploy render {' '.join(ADDRESSES)} --output /mnt/deployment"
 # The containers share the kernel's clock, and the queue API exists only while the load runs.
 EXPECTED_PROBLEMS = ("this host's clock is not synchronized", f"cannot connect to {BRIDGE_ADDRESS}")
 
@@ -39,7 +38,7 @@ class Operator:
         self.containers = [*self.hosts, self.added_host, self.workstation]
         self.output_directory = directory / "shared/deployment"
         self.output_directory.mkdir(parents=True)
-        identity = TlsIdentity.generate(ADDRESSES)
+        identity = TlsIdentity.generate([*ADDRESSES, ADDED_ADDRESS])
         for name, content in {
             "public-authority.crt": identity.authority,
             "public.crt": identity.certificate,
@@ -84,7 +83,9 @@ class Operator:
         await self.install_host(self.workstation)
 
     async def render_deployment(self, added_address="", release="current"):
-        await self.workstation.run(f"{get_python_path(release)} -m cuesta {RENDER_ARGUMENTS} {added_address}")
+        addresses = "" if (self.output_directory / "hosts.toml").exists() else " ".join(ADDRESSES)
+        arguments = f"deploy render {addresses} {added_address} --output /mnt/deployment"
+        await self.workstation.run(f"{get_python_path(release)} -m cuesta {arguments}")
 
     async def install_host(self, host, release="current"):
         name = "network-server" if host is self.workstation else host.address
@@ -95,15 +96,15 @@ class Operator:
 
     async def restore_archive(self, options):
         for host in self.hosts:
-            await host.run("systemctl stop cuesta-backend cuesta-database cuesta-etcd")
+            await host.run("systemctl stop 'cuesta-backend*' cuesta-database cuesta-etcd")
         for host in self.hosts:
             await host.run(f"cuesta deploy restore {options}")
 
-    async def wait_until_checks_pass(self):
+    async def wait_until_checks_pass(self, host=None):
         problems = []
 
         async def has_passed():
-            results = json.loads(await self.hosts[0].run("cuesta deploy check --json", check=False))
+            results = json.loads(await (host or self.hosts[0]).run("cuesta deploy check --json", check=False))
             problems[:] = [
                 problem
                 for found in results.values()

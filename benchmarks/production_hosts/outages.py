@@ -18,6 +18,7 @@ from benchmarks.promise_probe import run_probes
 probes = asyncio.run(run_probes(float(sys.argv[1]), sys.argv[2:]))
 print(json.dumps([[probe.save_times, probe.read_count, probe.violations] for probe in probes]))
 """
+SMALL_ROLES = "database = true, nodes = 1, api_nodes = 1, load_balancer = true"
 OUTAGE_DURATION_S = 35  # This exceeds the duration of a failover.
 PARTITION_DURATION_S = 50
 STEP_INTERVAL_S = 3
@@ -58,6 +59,37 @@ async def remove_the_backend_host(operator):
     for host in operator.hosts:
         assert "Restarting" not in await operator.install_host(host)
     await operator.wait_until_checks_pass()
+
+
+async def install_layout(operator, *roles):
+    """`roles` has the keys of each database host and then, optionally, of the added host."""
+    hosts = [*operator.hosts, operator.added_host][: len(roles)]
+    lines = [
+        f'{{ name = "{host.address}", cores = 4, memory_gib = 12, {keys} }},'
+        for host, keys in zip(hosts, roles, strict=True)
+    ]
+    (operator.output_directory / "hosts.toml").write_text("\n".join(["hosts = [", *lines, "]"]))
+    await operator.render_deployment()
+    for host in [*hosts, operator.workstation]:
+        await operator.install_host(host)
+    for host in [*hosts, operator.workstation]:
+        await operator.wait_until_checks_pass(host)
+
+
+async def add_nodes_and_a_host(operator):
+    several_nodes = "nodes = 3, api_nodes = 1, load_balancer = true"
+    await install_layout(
+        operator,
+        *[f"database = true, {several_nodes}"] * 2,
+        SMALL_ROLES,
+        f"{several_nodes}, ingress_workers = 1",
+    )
+
+
+async def remove_nodes_and_a_host(operator):
+    await operator.added_host.run("cuesta deploy uninstall")
+    await install_layout(operator, "database = true, load_balancer = true", SMALL_ROLES, SMALL_ROLES)
+    assert "backend" not in await operator.hosts[0].run("ls /etc/cuesta /etc/systemd/system")
 
 
 async def rotate_node_token_and_signing_key(operator):
@@ -119,6 +151,11 @@ async def run_upgrade(operator, bench_options):
         remove_the_backend_host,
     ]
     await _run_under_load(operator, "previous", f"{bench_options} --seed 1", 720, steps)
+
+
+async def run_layouts(operator, bench_options):
+    steps = [add_nodes_and_a_host, cut_power_of_the_primary, remove_nodes_and_a_host]
+    await _run_under_load(operator, "current", f"{bench_options} --seed 3", 720, steps)
 
 
 async def run_outages(operator, bench_options):

@@ -87,7 +87,7 @@ def test_adding_a_backend_host_changes_only_lines_that_the_other_hosts_reload(tm
 def test_settings_in_shell_syntax_are_rendered_for_systemd(tmp_path):
     lines = ["\ufeffexport CUESTA_REGION=US915  # Comment", r"""CUESTA_TILE_ATTRIBUTION='A "b" \c #d'"""]
     (tmp_path / "settings.env").write_text("\r\n".join(lines))
-    render_configuration(HOSTS, tmp_path)
+    render_configuration(HOSTS, output_directory=tmp_path)
     rendered = tmp_path / HOSTS[0] / "etc/cuesta/backend/settings.env"
     assert rendered.read_text().splitlines() == [
         "CUESTA_REGION=US915",
@@ -108,7 +108,7 @@ def test_settings_in_shell_syntax_are_rendered_for_systemd(tmp_path):
 def test_invalid_settings_are_not_rendered(tmp_path, settings, expected_message):
     (tmp_path / "settings.env").write_text(settings)
     with pytest.raises(CommandError, match=expected_message):
-        render_configuration(HOSTS, tmp_path)
+        render_configuration(HOSTS, output_directory=tmp_path)
     assert list(read_files(tmp_path)) == [tmp_path / "settings.env"]
 
 
@@ -119,11 +119,11 @@ def test_certificate_with_another_key_is_neither_rendered_nor_installed(tmp_path
     (tmp_path / "public.crt").write_text(TlsIdentity.generate(HOSTS).certificate)
     expected_files = read_files(tmp_path)
     with pytest.raises(CommandError, match="is not the unencrypted PEM key"):
-        render_configuration(HOSTS, tmp_path)
+        render_configuration(HOSTS, output_directory=tmp_path)
     assert read_files(tmp_path) == expected_files
 
     (tmp_path / "public.key").unlink()
-    render_configuration(HOSTS, tmp_path)
+    render_configuration(HOSTS, output_directory=tmp_path)
     with pytest.raises(ClusterError, match=r"installed/etc/cuesta/nginx/public\.key is not the"):
         validate_host_directory(directory, root=installed)
 
@@ -341,9 +341,9 @@ def test_fleet_key_of_the_settings_encrypts_the_archive(tmp_path):
 
 
 def test_second_render_keeps_the_https_port(tmp_path):
-    render_configuration(HOSTS, tmp_path, 8443)
+    render_configuration(HOSTS, output_directory=tmp_path, https_port=8443)
     expected_files = read_files(tmp_path)
-    render_configuration(HOSTS, tmp_path)
+    render_configuration(HOSTS, output_directory=tmp_path)
     assert read_files(tmp_path) == expected_files
 
 

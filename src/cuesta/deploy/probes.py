@@ -24,10 +24,12 @@ class Client:
     With `checks_address`, a certificate must name the server, and the system's authorities are trusted too.
     """
 
-    def __init__(self, identity: TlsIdentity, token: str | None, checks_address: bool) -> None:
+    def __init__(self, identity: TlsIdentity | None, token: str | None, checks_address: bool) -> None:
         self._token = token
         self._pools: dict[str, Http1Client] = {}
-        self._tls_context = ssl.create_default_context(cadata=identity.authority)
+        self._tls_context = ssl.create_default_context(cadata=identity.authority if identity else None)
+        if identity is None:
+            return
         self._tls_context.check_hostname = checks_address
         if checks_address:
             self._tls_context.load_default_certs()
@@ -47,7 +49,7 @@ class Client:
 
 
 def create_client(
-    identity: TlsIdentity, token: str | None = None, checks_address: bool = True
+    identity: TlsIdentity | None, token: str | None = None, checks_address: bool = True
 ) -> aclosing[Client]:
     return aclosing(Client(identity, token, checks_address))
 

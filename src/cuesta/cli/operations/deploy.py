@@ -18,7 +18,7 @@ from cuesta.deploy.archive.bootstrap import RecoveryTarget
 from cuesta.deploy.credentials import SECRETS_FILE, Secrets
 from cuesta.deploy.files import read_environment, read_state
 from cuesta.deploy.hosts.installation import install_host, uninstall_added_host
-from cuesta.deploy.hosts.layout import BIN_DIRECTORY, DATABASE_START_PATH, ETCD_START_PATH
+from cuesta.deploy.hosts.layout import BIN_DIRECTORY, DATABASE_START_PATH, ETCD_START_PATH, MANIFEST_PATH
 from cuesta.deploy.hosts.rendering import ARCHIVE_FILE, SETTINGS_FILE, remove_added_host, write_deployment
 from cuesta.deploy.hosts.reset import reset_host
 from cuesta.deploy.hosts.rotation import RotatableSecret, advance_rotation
@@ -40,9 +40,13 @@ _OutputOption = Annotated[
 @translate_cluster_errors()
 def render_configuration(
     hosts: Annotated[
-        list[str],
-        typer.Argument(help="Private IPv4 addresses: the three database hosts, then backend hosts to add."),
-    ],
+        list[str] | None,
+        typer.Argument(
+            help="Private IPv4 addresses: the three database hosts, then backend hosts to add. "
+            "Omit them if the output directory has hosts.toml."
+        ),
+    ] = None,
+    *,
     output_directory: _OutputOption,
     https_port: Annotated[
         int | None,
@@ -51,8 +55,8 @@ def render_configuration(
 ) -> None:
     """Write the configuration files and systemd units of each host."""
     settings = _read_valid_settings(output_directory / SETTINGS_FILE)
-    print(*write_deployment(hosts, output_directory, https_port), sep="\n")
-    if not (output_directory / ARCHIVE_FILE).exists():
+    print(*write_deployment(hosts or [], output_directory, https_port), sep="\n")
+    if not (output_directory / ARCHIVE_FILE).exists() and "CUESTA_DATABASE_URL" not in settings:
         stderr.print(f"warning: without {output_directory / ARCHIVE_FILE}, the hosts take no backups")
     stderr.print(f"Keep a copy of {output_directory} elsewhere. No backup opens without its {SECRETS_FILE}.")
     if not settings.get("CUESTA_NETWORK_SERVER_URL") and not settings.get("CUESTA_NETWORK_SERVER_URLS"):
@@ -84,7 +88,7 @@ def remove_host(
 @app.command("uninstall")
 @translate_cluster_errors()
 def uninstall_this_host() -> None:
-    """Hand over the ranches of this added backend host, stop its node, and delete its secrets."""
+    """Hand over the ranches of this host without a database, stop its services, and delete its secrets."""
     uninstall_added_host(report=stderr.print)
     print("Uninstalled. The programs in /opt/cuesta can be deleted.")
 
@@ -92,8 +96,9 @@ def uninstall_this_host() -> None:
 @app.command("check")
 @translate_cluster_errors()
 def check_deployment(as_json: JsonOption = False) -> None:
-    """Verify versions, clocks, replication, keys, backups and the network server."""
-    _require_installed_host()
+    """Verify versions, clocks, replication, keys, backups and the network server, as far as this host can."""
+    if os.geteuid() != 0 or not MANIFEST_PATH.exists():
+        raise CommandError("run this command as root, on an installed host")
     results = asyncio.run(run_checks())
     if as_json:
         print_json(results)

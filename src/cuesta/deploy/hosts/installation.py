@@ -26,6 +26,7 @@ from cuesta.deploy.programs import link_programs, replace_link
 
 REDUNDANCY_TIMEOUT_S = 120  # This covers the restart of the previous host.
 STARTUP_OBSERVATION_S = 5  # A service with an invalid setting exits within this time.
+_MIN_USABLE_MEMORY_FRACTION = 0.85  # The kernel and the firmware reserve the rest.
 DIGEST_DIRECTORY = CONFIG_ROOT / "applied"
 UNIT_PROGRAMS = {
     "etcd": ["etcd"],
@@ -54,14 +55,20 @@ def install_host(directory: Path, *, force: bool, report: Callable[[str], None])
     report("Installing programs")
     os.environ["CUESTA_CACHE_DIR"] = str(layout.PROGRAM_DIRECTORY)
     asyncio.run(link_programs(BIN_DIRECTORY))
-    if manifest.address and not force and any((layout.STATE_ROOT / "database/data").glob("PG_VERSION")):
+    if (
+        manifest.address in manifest.hosts
+        and not force
+        and any((layout.STATE_ROOT / "database/data").glob("PG_VERSION"))
+    ):
         report("Checking the other hosts")
         asyncio.run(_wait_for_other_hosts(directory, manifest))
     replace_link(BIN_DIRECTORY / "cuesta", Path(sys.executable).with_name("cuesta"))
     _copy_files(directory)
     # The units are removed as late as possible. On the network server's host, the ingress takes the port of
     # an earlier nginx.
-    _remove_units(UNIT_PROGRAMS.keys() - manifest.unit_accounts.keys(), report)
+    _remove_units(_list_installed_units() - manifest.unit_accounts.keys(), report)
+    for account in {"backend", "ingress", "nginx"}.difference(manifest.unit_accounts.values()):
+        shutil.rmtree(CONFIG_ROOT / account, ignore_errors=True)  # It has the secrets of a former role.
     restarted_units = [
         f"cuesta-{name}"
         for name, account in manifest.unit_accounts.items()
@@ -74,15 +81,24 @@ def install_host(directory: Path, *, force: bool, report: Callable[[str], None])
 
 
 def uninstall_added_host(report: Callable[[str], None]) -> None:
-    """Stop this host's node, which hands over its ranches, and delete its secrets."""
+    """Stop this host's services, whose nodes hand over their ranches, and delete its secrets."""
     if os.geteuid() != 0 or not layout.MANIFEST_PATH.exists():
         raise ClusterError("run this command as root, on an installed host")
     manifest = read_state(layout.MANIFEST_PATH, HostManifest)
-    if manifest.address not in manifest.added_hosts:
-        raise ClusterError("only a backend host without a database can be uninstalled")
+    if manifest.address in manifest.hosts:
+        raise ClusterError("only a host without a database can be uninstalled")
     _remove_units(manifest.unit_accounts, report)
     layout.TMPFILES_PATH.unlink(missing_ok=True)
     shutil.rmtree(CONFIG_ROOT)
+
+
+def _list_installed_units() -> set[str]:
+    names = (path.stem.removeprefix("cuesta-") for path in layout.UNIT_DIRECTORY.glob("cuesta-*.service"))
+    return {name for name in names if _get_unit_kind(name) in UNIT_PROGRAMS}
+
+
+def _get_unit_kind(name: str) -> str:
+    return re.sub(r"-\d+$", "", name)
 
 
 def _remove_units(names: Iterable[str], report: Callable[[str], None]) -> None:
@@ -114,14 +130,39 @@ def validate_host_directory(directory: Path, root: Path) -> HostManifest:
         for base in (directory, root)
     )
     for name in ("CUESTA_HOST", "CUESTA_FLEET_KEY"):
-        if installed[0] and rendered[0].get(name) not in [each[name] for each in installed if name in each]:
+        if (
+            installed[0]
+            and rendered[0]
+            and rendered[0][name] not in [each[name] for each in installed if name in each]
+        ):
             raise ClusterError(f"{directory} belongs to another host or deployment: its {name} differs")
-    if manifest.address in manifest.hosts:
+    if (installed_path := rebase_path(root, layout.MANIFEST_PATH)).exists():
+        _verify_same_host(directory, manifest, read_state(installed_path, HostManifest))
+    if "nginx" in manifest.unit_accounts:
         validate_key_pair(*(_find_nginx_file(name, directory, root) for name in PUBLIC_TLS_FILES))
     addresses = {entry.address for entries in psutil.net_if_addrs().values() for entry in entries}
     if manifest.address and manifest.address not in addresses:
         raise ClusterError(f"{directory} is for {manifest.address}, which is not an address of this host")
+    cores, memory_gib = os.cpu_count() or 1, psutil.virtual_memory().total / 2**30
+    if cores < manifest.cores or memory_gib < _MIN_USABLE_MEMORY_FRACTION * manifest.memory_gib:
+        raise ClusterError(
+            f"hosts.toml gives this host {manifest.cores} cores and {manifest.memory_gib:g} GiB, but it has "
+            f"{cores} and {memory_gib:.1f}"
+        )
     return manifest
+
+
+def _verify_same_host(directory: Path, rendered: HostManifest, installed: HostManifest) -> None:
+    """Releases up to 0.4.2 recorded no `deployment_id`."""
+    if rendered.address != installed.address:
+        raise ClusterError(
+            f"{directory} is for {rendered.address or 'a network server'}, but this host is installed as "
+            f"{installed.address or 'a network server'}"
+        )
+    if installed.deployment_id not in ("", rendered.deployment_id):
+        raise ClusterError(
+            f"{directory} belongs to another deployment than this host: its secrets.json differs"
+        )
 
 
 def _find_nginx_file(name: str, directory: Path, root: Path) -> Path:
@@ -177,7 +218,7 @@ def _restart_if_changed(name: str, account: str, report: Callable[[str], None]) 
     """The digest is recorded after the restart, so a repetition completes an interrupted installation."""
     unit = f"cuesta-{name}"
     paths = [layout.UNIT_DIRECTORY / f"{unit}.service", *sorted((CONFIG_ROOT / account).iterdir())]
-    programs = [bytes((BIN_DIRECTORY / program).resolve()) for program in UNIT_PROGRAMS[name]]
+    programs = [bytes((BIN_DIRECTORY / program).resolve()) for program in UNIT_PROGRAMS[_get_unit_kind(name)]]
     content = b"\0".join([*programs, *map(Path.read_bytes, paths)])
     reloaded_lines = TOKEN_LINE_PATTERN if name == "ingress" else HOST_LINE_PATTERN
     digest, restart_digest = (

@@ -34,14 +34,28 @@ class HostManifest(msgspec.Struct, frozen=True):
     version: str
     """Of the release that rendered the host's directory."""
     hosts: list[str]
-    """The three that run the database."""
+    """The three that run the database, or none."""
     address: str | None
     """None for the network server's host."""
     unit_accounts: dict[str, str]
     """The account and configuration directory of each unit, in the order of installation."""
-    added_hosts: list[str] = []
-    """Those that run only a backend node."""
     https_port: int = 443
+    deployment_id: str = ""
+    node_addresses: list[str] = []
+    load_balancer_hosts: list[str] = []
+    connection_count: int = 0
+    """The most that the deployment can open to its database."""
+    cores: int = 0
+    memory_gib: float = 0
+    """The size that hosts.toml declares for this host, or 0."""
+
+    def list_units(self, *accounts: str) -> list[str]:
+        return [f"cuesta-{name}" for name, account in self.unit_accounts.items() if account in accounts]
+
+
+def get_node_port(index: int) -> int:
+    """Return the port of a host's node. No index below 48 gives the port of another service."""
+    return PORTS["backend"] + 10 * index
 
 
 def rebase_path(root: Path, host_path: Path) -> Path:

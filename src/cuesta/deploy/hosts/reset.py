@@ -20,8 +20,6 @@ from cuesta.deploy.probes import create_client
 from cuesta.deploy.recovery.etcd_exchange import is_member_running
 from cuesta.deploy.recovery.etcd_start import EtcdStartConfig
 
-STORE_UNITS = "cuesta-backend", "cuesta-database", "cuesta-etcd"
-
 
 def reset_host(target: RecoveryTarget) -> list[Path]:
     """Return the new paths of the previous data directories."""
@@ -29,11 +27,14 @@ def reset_host(target: RecoveryTarget) -> list[Path]:
         raise ClusterError("this deployment has no archive.env, so there is nothing to restore")
     os.environ.update(read_environment(layout.ARCHIVE_ENVIRONMENT_PATH))
     verify_target(archive, target)
+    manifest = read_state(layout.MANIFEST_PATH, layout.HostManifest)
+    units = [*manifest.list_units("backend"), "cuesta-database", "cuesta-etcd"]
     if names := asyncio.run(_list_running_members(read_state(layout.ETCD_START_PATH, EtcdStartConfig))):
         raise ClusterError(
-            f"still running: {', '.join(names)}; run `systemctl stop {' '.join(STORE_UNITS)}` on all hosts"
+            f"still running: {', '.join(names)}; "
+            "run `systemctl stop 'cuesta-backend*' cuesta-database cuesta-etcd` on all three hosts"
         )
-    run_program("systemctl", "stop", *STORE_UNITS)
+    run_program("systemctl", "stop", *units)
     target_path = layout.STATE_ROOT / "database" / TARGET_FILE
     write_state(target_path, target)
     shutil.chown(target_path, "cuesta-database")
@@ -42,7 +43,7 @@ def reset_host(target: RecoveryTarget) -> list[Path]:
         suffix = f".before-{datetime.now(UTC):%Y%m%dT%H%M%SZ}"
         moved_directories.append(directory.rename(directory.with_suffix(suffix)))
         sync_directory(directory.parent)
-    run_program("systemctl", "start", *STORE_UNITS)
+    run_program("systemctl", "start", *units)
     return moved_directories
 
 

@@ -12,6 +12,8 @@ from cuesta.deploy.archive.bucket import Archive
 from cuesta.deploy.archive.wal import build_archive_parameters
 from cuesta.deploy.configuration import (
     ETCD_ENVIRONMENT,
+    POSTGRESQL_PARAMETERS,
+    build_size_parameters,
     build_tls_parameters,
     format_database_url,
     render_patroni_files,
@@ -28,6 +30,7 @@ from cuesta.deploy.credentials import (
 from cuesta.deploy.endpoint import Endpoint
 from cuesta.deploy.files import format_environment
 from cuesta.deploy.hosts import layout
+from cuesta.deploy.hosts.inventory import Host, Inventory
 from cuesta.deploy.hosts.layout import BIN_DIRECTORY, CONFIG_ROOT, PORTS, STATE_ROOT
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 from cuesta.deploy.recovery.etcd_start import EtcdAddresses, EtcdStartConfig
@@ -44,6 +47,7 @@ INGRESS_VARIABLES = (
     "CUESTA_LOG_LEVEL",
 )
 TLS_PARAMETERS = build_tls_parameters(f"{CONFIG_ROOT}/database")
+_SEED_HOST_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -60,9 +64,7 @@ class Unit:
 
 @dataclass(frozen=True)
 class Deployment:
-    hosts: Sequence[str]
-    added_hosts: Sequence[str]
-    """They run only a backend node."""
+    inventory: Inventory
     secrets: Secrets
     identity: TlsIdentity
     node_identity: TlsIdentity
@@ -72,23 +74,28 @@ class Deployment:
     settings: Mapping[str, str]
     """The operator's variables for the nodes."""
     former_recovery_keys: list[str]
+    database_authority: str
+    """The certificate that the nodes trust for the database."""
 
-    def build_host_units(self, index: int) -> list[Unit]:
-        return [
-            self._build_etcd_unit(index),
-            self._build_database_unit(index),
-            Unit("maintenance", "database", "database maintenance", "cuesta deploy maintain"),
-            self.build_backend_unit(self.hosts[index]),
-            self.build_ingress_unit(),
-            self._build_nginx_unit(self.hosts[index]),
-        ]
+    def build_host_units(self, host: Host) -> list[Unit]:
+        units = []
+        if host.database:
+            index = self.inventory.database_addresses.index(host.address)
+            maintenance = Unit("maintenance", "database", "database maintenance", "cuesta deploy maintain")
+            units += self._build_etcd_unit(index), self._build_database_unit(index, host), maintenance
+        units += (self._build_backend_unit(host, index) for index in range(host.nodes))
+        if host.load_balancer:
+            units += self.build_ingress_unit(host.ingress_workers), self._build_nginx_unit(host)
+        return units
 
-    def build_ingress_unit(self) -> Unit:
+    def build_ingress_unit(self, worker_count: int) -> Unit:
+        """A `worker_count` of 0 selects the default."""
+        node_hosts = [host for host in self.inventory.hosts if host.nodes][:_SEED_HOST_COUNT]
         directory = CONFIG_ROOT / "ingress"
         node_variables = {**self.secrets.to_environment(), **self.settings}
         variables = {
-            # These nodes name the added hosts, so adding one restarts no ingress.
-            "CUESTA_NODES": ",".join(self._list_addresses("backend")),
+            # These nodes name the others, so adding one restarts no ingress.
+            "CUESTA_NODES": ",".join(host.list_node_addresses(1)[0] for host in node_hosts),
             "CUESTA_INGRESS_PORT": str(PORTS["ingress"]),
             "CUESTA_INGRESS_TOKEN_FILE": str(directory / "generated.env"),
             "CUESTA_NODE_AUTHORITY": str(directory / NODE_AUTHORITY_PATH.name),
@@ -101,14 +108,16 @@ class Deployment:
         }
         # Without CPU time, it cannot find the receipts in a flood.
         directives = [f"EnvironmentFile={directory}/generated.env", "CPUWeight=1000"]
-        return Unit("ingress", "ingress", "webhook ingress", "cuesta ingress", files, directives)
+        command = f"cuesta ingress --workers {worker_count}" if worker_count else "cuesta ingress"
+        return Unit("ingress", "ingress", "webhook ingress", command, files, directives)
 
-    def _build_nginx_unit(self, own_host: str) -> Unit:
+    def _build_nginx_unit(self, host: Host) -> Unit:
         config = render_template(
             "nginx.conf",
             listen_address=self.https_port,
-            own_address=f"{own_host}:{self.https_port}",
-            node_addresses=[f"{host}:{PORTS['backend']}" for host in (*self.hosts, *self.added_hosts)],
+            own_address=f"{host.address}:{self.https_port}",
+            node_addresses=self.inventory.list_api_addresses(),
+            worker_count=host.ingress_workers or 1,
             drained_addresses=(),
             ingress_address=INGRESS_ADDRESS,
             tls_directory=f"{CONFIG_ROOT}/nginx",
@@ -159,7 +168,7 @@ class Deployment:
         directives = [f"Environment={name}={value}" for name, value in ETCD_ENVIRONMENT.items()]
         return Unit("etcd", "etcd", "etcd member", command, files, directives)
 
-    def _build_database_unit(self, index: int) -> Unit:
+    def _build_database_unit(self, index: int, host: Host) -> Unit:
         archive = None
         if self.archive_url:
             archive = Archive(
@@ -170,14 +179,16 @@ class Deployment:
                 recovery_key=self.secrets.recovery_key,
                 former_recovery_keys=self.former_recovery_keys,
             )
+        own_parameters = TLS_PARAMETERS | build_size_parameters(host.memory_gib - host.backend_memory_gib)
         patroni_files = render_patroni_files(
             name=f"database-{index}",
             api=self._get_endpoint(index, "patroni"),
             postgres=self._get_endpoint(index, "postgres"),
             etcd_addresses=self._list_addresses("etcd_client"),
-            client_hosts=[*self.hosts, *self.added_hosts],
+            client_hosts=[each.address for each in self.inventory.hosts if each.database or each.nodes],
+            parameters=POSTGRESQL_PARAMETERS | {"max_connections": str(self.inventory.max_connections)},
             secrets=self.secrets,
-            local_parameters=TLS_PARAMETERS | (build_archive_parameters(archive) if archive else {}),
+            local_parameters=own_parameters | (build_archive_parameters(archive) if archive else {}),
             bin_directory=BIN_DIRECTORY,
             config_directory=f"{CONFIG_ROOT}/database",
             state_directory=f"{STATE_ROOT}/database",
@@ -215,33 +226,43 @@ class Deployment:
             required_parameters=TLS_PARAMETERS,
         )
 
-    def build_backend_unit(self, host: str) -> Unit:
+    def _build_backend_unit(self, host: Host, index: int) -> Unit:
+        """The nodes of a host share their files, so that adding one restarts no other."""
         addresses = self._list_addresses("postgres")
         password = self.secrets.database_password
         variables = {
-            "CUESTA_HOST": host,
+            "CUESTA_HOST": host.address,
             "CUESTA_PORT": str(PORTS["backend"]),
-            "CUESTA_NODE_ADDRESS": f"{host}:{PORTS['backend']}",
-            "CUESTA_LOAD_BALANCER_URLS": ",".join(f"https://{each}:{self.https_port}" for each in self.hosts),
+            "CUESTA_NODE_ADDRESS": f"{host.address}:{PORTS['backend']}",
+            "CUESTA_LOAD_BALANCER_URLS": ",".join(
+                f"https://{address}:{self.https_port}" for address in self.inventory.load_balancer_addresses
+            ),
             "CUESTA_TLS_DIRECTORY": f"{CONFIG_ROOT}/backend",
             "CUESTA_TLS_SERVER_NAME": NODE_SERVER_NAME,  # The certificate lacks the addresses of added hosts.
-            "CUESTA_DATABASE_URL": format_database_url(
-                addresses, "cuesta", password, DATABASE_AUTHORITY_PATH
-            ),
             **self.secrets.to_environment(),
         }
+        if addresses:
+            variables["CUESTA_DATABASE_URL"] = format_database_url(
+                addresses, "cuesta", password, DATABASE_AUTHORITY_PATH
+            )
         generated_path, settings_path = layout.BACKEND_ENVIRONMENT_PATHS
         files = {
             generated_path.name: format_environment(variables),
-            DATABASE_AUTHORITY_PATH.name: self.identity.authority,
+            DATABASE_AUTHORITY_PATH.name: self.database_authority,
             **self.node_identity.to_files(),
         }
         directives = [f"EnvironmentFile={generated_path}", f"EnvironmentFile=-{settings_path}"]
         directives.append("LimitNICE=-5")  # The worker for emergency releases raises its CPU priority.
-        return Unit("backend", "backend", "backend node", "cuesta serve", files, directives)
+        name, command, port = "backend", "cuesta serve", layout.get_node_port(index)
+        if index:
+            name = f"backend-{index + 1}"
+            command += f" --port {port} --node-address {host.address}:{port}"
+        if index >= host.api_nodes:
+            command += " --api-workers 0"
+        return Unit(name, "backend", "backend node", command, files, directives)
 
     def _list_addresses(self, port_name: str) -> list[str]:
-        return [f"{host}:{PORTS[port_name]}" for host in self.hosts]
+        return [f"{host}:{PORTS[port_name]}" for host in self.inventory.database_addresses]
 
     def _get_endpoint(self, index: int, port_name: str) -> Endpoint:
         address = self._list_addresses(port_name)[index]

@@ -28,3 +28,19 @@ async def fetch_redundancy(database: Database) -> Redundancy | None:
         """
     )
     return Redundancy(*rows[0]) if rows else None
+
+
+async def list_server_problems(database: Database, connection_count: int) -> list[str]:
+    """Describe each setting that can lose a saved edit, or that refuses some of `connection_count`."""
+    [(max_connections, standby_names, fsync)] = await database.fetch(
+        """SELECT current_setting('max_connections')::int, current_setting('synchronous_standby_names'),
+            current_setting('fsync')::bool"""
+    )
+    conditions = {
+        f"max_connections is {max_connections}, but the nodes can open {connection_count}": (
+            max_connections < connection_count
+        ),
+        "synchronous_standby_names is empty, so a failover can lose saved edits": not standby_names,
+        "fsync is off, so a power failure can lose saved edits": not fsync,
+    }
+    return [text for text, is_wrong in conditions.items() if is_wrong]
