@@ -48,3 +48,15 @@ Only the last option was built.
 
 The bucket was Moto on the same machine, so upload times across the Internet are not included. Replay was timed only for
 some minutes of WAL, not for a whole day.
+
+## Keeping up with three million collars
+
+Their primary wrote 13 to 54 MB of WAL a second. One process for each segment took 1.0 to 1.2 s, of which 0.7 s were Python's start and imports, so the archive took about 15 MB a second.
+
+| Option | Verdict |
+|---|---|
+| pgBackRest or WAL-G | conda-forge still has neither, and the earlier archives would keep our reader alive beside them. |
+| Upload the waiting segments concurrently. | The archive would have gaps in a backlog, which a restore refuses and which trigger a base backup. |
+| The process goes on with the waiting segments, in order, and marks each as done. | Chosen: 0.20 to 0.24 s for each segment, or about 75 MB a second. |
+
+These are two alternating runs with real segments, which compressed to 6 MB, against Moto on the same machine. Each segment needs two requests, so 30 ms of round trip to the bucket would leave about 55 MB a second.

@@ -78,7 +78,7 @@ class Deployment:
     """The certificate that the nodes trust for the database."""
 
     def build_host_units(self, host: Host) -> list[Unit]:
-        units = []
+        units: list[Unit] = []
         if host.database:
             index = self.inventory.database_addresses.index(host.address)
             maintenance = Unit("maintenance", "database", "database maintenance", "cuesta deploy maintain")

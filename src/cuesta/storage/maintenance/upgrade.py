@@ -69,9 +69,10 @@ async def exclude_outdated_nodes(connection: Connection) -> None:
 async def list_outdated_nodes(database: Database) -> dict[str, float]:
     """Act like `list_nodes`, but list only the nodes for which this release's migrations wait."""
     async with database.read() as connection:
-        required_number = _find_required_number(await list_applied_migration_ids(connection))
-        addresses = required_number and await connection.fetchval(_SELECT_OUTDATED_NODES, required_number)
-    ages_s = await list_nodes(database) if addresses else {}
+        if not (required_number := _find_required_number(await list_applied_migration_ids(connection))):
+            return {}
+        addresses = await connection.fetchval(_SELECT_OUTDATED_NODES, required_number)
+    ages_s = await list_nodes(database)
     return {address: age_s for address, age_s in ages_s.items() if address in addresses}
 
 
