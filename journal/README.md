@@ -97,6 +97,8 @@ each named after its symptom.
 
 - [Storage layout, and the latency of an edit](storage-layout.md)
 - [The CPU time of the replicated store](store-cost.md)
+- [The cost of a report that changes nothing](routine-reports.md)
+- [Storing every position](tracks.md)
 - [The cost of reading a herd](herd-reads.md)
 - [The collars' change feed](change-feed.md)
 - [One stream of all ranches' events](cooperative-stream.md)
@@ -106,6 +108,8 @@ each named after its symptom.
 - [A database node that returns with an old disk](old-disks.md)
 - [A primary that resumed from a memory snapshot lost commits](memory-snapshots.md)
 - [Nodes of the previous release during a migration](upgrade.md)
+- [Changing the schema while nodes serve](rolling-upgrades.md)
+- [Describing a large deployment](deployment-layouts.md)
 - [A full disk on the primary stopped all writes](full-disks.md)
 
 ## Backups and restores

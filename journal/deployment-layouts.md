@@ -11,7 +11,7 @@
 | Flags or a file? | `hosts.toml`. Addresses as arguments become the same inventory, and a test shows that both render the same files. |
 | Should services use host names? | No. etcd must listen on an address, nginx resolves only at its start, and `pg_hba.conf` would need reverse DNS. The rendering resolves each name, so a DNS outage affects nothing. |
 | A template unit for the nodes? | A unit for each, with its port in the command. They share one environment file, so adding a node restarts no other. |
-| Size the database at the rendering or at the start? | At the rendering, from declared sizes, which also let it refuse a layout. The installation compares them with the machine. The cache's quarter of the memory is PostgreSQL's usual advice, and was not measured. |
+| Size the database at the rendering or on the host? | At the installation, from the machine itself, so that it also works without the file. The declared sizes only let the rendering refuse a layout. The cache's quarter of the memory is PostgreSQL's usual advice, and was not measured. |
 | Where does `check` run? | On each kind of host. Giving one host every secret would have undone their separation. |
 
 A host with only a database has no fleet key, by which an installation recognized another deployment's directory. The manifest now has a digest for that.

@@ -23,6 +23,6 @@ A node checks the schema again after its first registration, because no migratio
 ## Checks
 
 `tests/node/test_rolling_upgrade.py` adds a column to every table beside a serving node, delivers through both releases, restarts the old one, and rolls the new one back. The tests of the API, plans, storage and
-notifications also ran once on a schema with such columns, to find any statement that depends on their number: WIDE_RESULT
+notifications also ran once on a schema with such columns, to find any statement that depends on their number: none does.
 
 No later release exists, so the check cannot cover a change of the messages between nodes.

@@ -54,6 +54,9 @@ A replay of 60,000 idle uplinks of 12,000 collars, half of them fenced, in µs f
 The short path skips only the reading of the status. The gateways' bookkeeping and the decision to answer run as before, so a due move, a set-up or a new key needs no invalidation.
 A collar is settled only while its record is the same object as at its last full report, which covers every receipt, edit and escape.
 
+**`cuesta bench` never took the short path at first.** It measures each collar's second report, and the reload after a first contact replaced the record. A reload that changes only the contact's
+fields now keeps a collar settled. Four runs of the benchmark had shown no gain, which was wrongly put down to noise.
+
 The differential test compares the whole state after every event of 120 fault runs and ten simulated cells. It found one difference at once: a collar of protocol 3 without a fence gets the arrival time
 as its report time, not the timestamp.
 

@@ -164,8 +164,8 @@ def test_each_secret_is_only_in_private_files_of_the_services_that_use_it(tmp_pa
     [
         (3.8, 500, {}),
         (31, 32, {"shared_buffers": "8GB"}),
-        (31, 160, {"shared_buffers": "8GB", "max_wal_size": "20GB"}),
-        (500, 4000, {"shared_buffers": "16GB", "max_wal_size": "64GB"}),
+        (31, 160, {"shared_buffers": "8GB", "max_wal_size": "20GB", "max_slot_wal_keep_size": "20GB"}),
+        (500, 4000, {"shared_buffers": "16GB", "max_wal_size": "64GB", "max_slot_wal_keep_size": "64GB"}),
     ],
 )
 def test_the_database_is_sized_to_its_host(tmp_path, memory_gib, disk_gib, expected):

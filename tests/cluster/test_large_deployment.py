@@ -17,6 +17,7 @@ from tests.cluster.test_deployment import HOSTS, read_files, write_key_pair
 
 MANUAL_PATH = Path(__file__).parents[2] / "docs/operator/large-deployments.md"
 OWN_URL = "CUESTA_DATABASE_URL=postgresql://cuesta:secret@db.internal/cuesta?sslmode=verify-full"
+NO_API = "--api-workers", "0", "--load-balancer-urls="
 SIZE = {"cores": 8, "memory_gib": 32}
 DATABASE_HOSTS = [{"name": address, "database": True} for address in HOSTS]
 NODE_HOSTS = [
@@ -61,8 +62,8 @@ def test_each_host_gets_only_the_services_and_secrets_of_its_roles(tmp_path):
     ]
     assert read_commands(node) == {
         "backend": ["serve"],
-        "backend-2": ["serve", "--port", "8010", "--node-address", "127.0.2.1:8010", "--api-workers", "0"],
-        "backend-3": ["serve", "--port", "8020", "--node-address", "127.0.2.1:8020", "--api-workers", "0"],
+        "backend-2": ["serve", "--port", "8010", "--node-address", "127.0.2.1:8010", *NO_API],
+        "backend-3": ["serve", "--port", "8020", "--node-address", "127.0.2.1:8020", *NO_API],
     }
     assert read_commands(balancer)["ingress"] == ["ingress", "--workers", "4"]
     assert read_commands(tmp_path / "network-server") == {"ingress": ["ingress", "--workers", "6"]}
@@ -70,7 +71,6 @@ def test_each_host_gets_only_the_services_and_secrets_of_its_roles(tmp_path):
     assert set(re.findall(r"server (127\.0\.2\S+)", nginx_config)) == {"127.0.2.1:8000", "127.0.2.2:8000"}
     assert "worker_processes 4;" in nginx_config
     patroni_config = (database / "etc/cuesta/database/patroni.yml").read_text()
-    assert '"shared_buffers": "8GB"' in patroni_config
     assert set(re.findall(r"all all (\S+)/32", patroni_config)) == {*HOSTS, "127.0.2.1", "127.0.2.2"}
 
 

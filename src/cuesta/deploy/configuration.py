@@ -20,7 +20,6 @@ REPLICATED_NODE_COUNT = 3  # This is the smallest etcd cluster that survives the
 SYNCHRONOUS_NODE_COUNT = 2
 # With less free space, a database node neither takes over from another nor replaces its data.
 SUFFICIENT_FREE_BYTES = 64 * 2**20
-_MAX_WAL_GIB = 16  # A restart or a rewind replays up to this much.
 
 # With more threads, the Go scheduler wakes several of them for each of etcd's few requests.
 ETCD_ENVIRONMENT = {"GOMAXPROCS": "1"}
@@ -50,21 +49,6 @@ _templates.globals.update(
     synchronous_node_count=SYNCHRONOUS_NODE_COUNT,
     sufficient_free_bytes=SUFFICIENT_FREE_BYTES,
 )
-
-
-def build_size_parameters(memory_gib: float) -> dict[str, str]:
-    """Return the parameters that exceed their defaults for a server that has `memory_gib` to itself."""
-    if (cache_gib := int(memory_gib // 4)) <= 1:
-        return {}
-    wal_size = (
-        f"{min(4 * cache_gib, _MAX_WAL_GIB)}GB"  # Each checkpoint makes the whole cache be logged again.
-    )
-    return {
-        "shared_buffers": f"{cache_gib}GB",
-        "effective_cache_size": f"{3 * cache_gib}GB",
-        "max_wal_size": wal_size,
-        "max_slot_wal_keep_size": wal_size,
-    }
 
 
 def build_tls_parameters(directory: str) -> dict[str, str]:

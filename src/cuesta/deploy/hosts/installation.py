@@ -19,6 +19,7 @@ from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import read_environment, read_state, write_private_file
 from cuesta.deploy.hosts import layout
 from cuesta.deploy.hosts.checks import list_store_problems, list_untested_packages
+from cuesta.deploy.hosts.inventory import NODE_MEMORY_GIB
 from cuesta.deploy.hosts.layout import BIN_DIRECTORY, CONFIG_ROOT, HostManifest, rebase_path
 from cuesta.deploy.hosts.sizing import add_local_parameters, compute_parameters
 from cuesta.deploy.probes import create_client
@@ -63,7 +64,7 @@ def install_host(directory: Path, *, force: bool, report: Callable[[str], None])
         report("Checking the other hosts")
         asyncio.run(_wait_for_other_hosts(directory, manifest))
     replace_link(BIN_DIRECTORY / "cuesta", Path(sys.executable).with_name("cuesta"))
-    _copy_files(directory)
+    _copy_files(directory, manifest)
     # The units are removed as late as possible. On the network server's host, the ingress takes the port of
     # an earlier nginx.
     _remove_units(_list_installed_units() - manifest.unit_accounts.keys(), report)
@@ -193,18 +194,20 @@ async def _wait_for_other_hosts(directory: Path, manifest: HostManifest) -> None
         ) from None
 
 
-def _size_database() -> dict[str, str]:
+def _size_database(manifest: HostManifest) -> dict[str, str]:
     data_directory = layout.STATE_ROOT / "database"
     existing_directory = next(filter(Path.exists, [data_directory, *data_directory.parents]))
-    return compute_parameters(psutil.virtual_memory().total, shutil.disk_usage(existing_directory).total)
+    added_node_count = max(len(manifest.list_units("backend")) - 1, 0)
+    memory_bytes = psutil.virtual_memory().total - added_node_count * NODE_MEMORY_GIB * 2**30
+    return compute_parameters(memory_bytes, shutil.disk_usage(existing_directory).total)
 
 
-def _copy_files(directory: Path) -> None:
+def _copy_files(directory: Path, manifest: HostManifest) -> None:
     for source in filter(Path.is_file, (directory / "etc").rglob("*")):
         target = "/" / source.relative_to(directory)
         content = source.read_text()
         if target.name == "patroni.yml":
-            content = add_local_parameters(content, _size_database())
+            content = add_local_parameters(content, _size_database(manifest))
         if not target.exists() or target.read_text() != content:
             target.parent.mkdir(parents=True, exist_ok=True)
             write_private_file(target, content)

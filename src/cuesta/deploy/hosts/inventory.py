@@ -21,8 +21,7 @@ MAX_NODE_COUNT = 64
 _NODE_CONNECTION_COUNT = 9
 _API_NODE_CONNECTION_COUNT = 36
 _RESERVED_CONNECTION_COUNT = 20  # For replication, maintenance and the operator
-_NODE_MEMORY_GIB = 1
-_API_MEMORY_GIB = 1
+NODE_MEMORY_GIB = 1  # Its API workers need as much again.
 _DATABASE_MEMORY_GIB = 2
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9.-]{0,252}")
 
@@ -44,10 +43,6 @@ class Host(Struct, frozen=True, forbid_unknown_fields=True):
     """The host runs nginx and an ingress."""
     ingress_workers: _Count = 0
     """0 selects the default."""
-
-    @property
-    def backend_memory_gib(self) -> float:
-        return self.nodes * _NODE_MEMORY_GIB + self.api_nodes * _API_MEMORY_GIB
 
     def list_node_addresses(self, count: int) -> list[str]:
         return [f"{self.address}:{get_node_port(index)}" for index in range(count)]
@@ -145,7 +140,7 @@ def _list_host_problems(host: Host) -> list[str]:
         address = ipaddress.IPv4Address(host.address)
     except ValueError:
         return [f"host {host.address!r} is not an IPv4 address"]
-    memory_gib = host.backend_memory_gib + host.database * _DATABASE_MEMORY_GIB
+    memory_gib = (host.nodes + host.api_nodes) * NODE_MEMORY_GIB + host.database * _DATABASE_MEMORY_GIB
     conditions = {
         "is not a private address; a node's metrics need no token": address.is_global
         or address.is_unspecified,

@@ -1,4 +1,4 @@
-"""Sizes PostgreSQL to the host on which it is installed. The rendering machine does not know the hosts."""
+"""Sizes PostgreSQL to the host on which it is installed."""
 
 import json
 import re
@@ -15,11 +15,14 @@ def compute_parameters(memory_bytes: int, disk_bytes: int) -> dict[str, str]:
     cache_gib = min(round(memory_bytes / _GIB / 4), _MAX_CACHE_GIB)
     # Each checkpoint makes the server log the cached pages whole again, so a larger cache needs rarer ones.
     sizes_gib = {"shared_buffers": cache_gib, "max_wal_size": min(4 * cache_gib, disk_bytes // _GIB // 8)}
-    return {
+    parameters = {
         name: f"{size_gib}GB"
         for name, size_gib in sizes_gib.items()
         if size_gib > int(POSTGRESQL_PARAMETERS[name].removesuffix("GB"))
     }
+    if wal_size := parameters.get("max_wal_size"):  # A standby's absence then still spans a checkpoint.
+        parameters["max_slot_wal_keep_size"] = wal_size
+    return parameters
 
 
 def add_local_parameters(patroni_config: str, parameters: dict[str, str]) -> str:

@@ -13,7 +13,6 @@ from cuesta.deploy.archive.wal import build_archive_parameters
 from cuesta.deploy.configuration import (
     ETCD_ENVIRONMENT,
     POSTGRESQL_PARAMETERS,
-    build_size_parameters,
     build_tls_parameters,
     format_database_url,
     render_patroni_files,
@@ -82,7 +81,7 @@ class Deployment:
         if host.database:
             index = self.inventory.database_addresses.index(host.address)
             maintenance = Unit("maintenance", "database", "database maintenance", "cuesta deploy maintain")
-            units += self._build_etcd_unit(index), self._build_database_unit(index, host), maintenance
+            units += self._build_etcd_unit(index), self._build_database_unit(index), maintenance
         units += (self._build_backend_unit(host, index) for index in range(host.nodes))
         if host.load_balancer:
             units += self.build_ingress_unit(host.ingress_workers), self._build_nginx_unit(host)
@@ -168,7 +167,7 @@ class Deployment:
         directives = [f"Environment={name}={value}" for name, value in ETCD_ENVIRONMENT.items()]
         return Unit("etcd", "etcd", "etcd member", command, files, directives)
 
-    def _build_database_unit(self, index: int, host: Host) -> Unit:
+    def _build_database_unit(self, index: int) -> Unit:
         archive = None
         if self.archive_url:
             archive = Archive(
@@ -179,7 +178,6 @@ class Deployment:
                 recovery_key=self.secrets.recovery_key,
                 former_recovery_keys=self.former_recovery_keys,
             )
-        own_parameters = TLS_PARAMETERS | build_size_parameters(host.memory_gib - host.backend_memory_gib)
         patroni_files = render_patroni_files(
             name=f"database-{index}",
             api=self._get_endpoint(index, "patroni"),
@@ -188,7 +186,7 @@ class Deployment:
             client_hosts=[each.address for each in self.inventory.hosts if each.database or each.nodes],
             parameters=POSTGRESQL_PARAMETERS | {"max_connections": str(self.inventory.max_connections)},
             secrets=self.secrets,
-            local_parameters=own_parameters | (build_archive_parameters(archive) if archive else {}),
+            local_parameters=TLS_PARAMETERS | (build_archive_parameters(archive) if archive else {}),
             bin_directory=BIN_DIRECTORY,
             config_directory=f"{CONFIG_ROOT}/database",
             state_directory=f"{STATE_ROOT}/database",
@@ -258,7 +256,7 @@ class Deployment:
             name = f"backend-{index + 1}"
             command += f" --port {port} --node-address {host.address}:{port}"
         if index >= host.api_nodes:
-            command += " --api-workers 0"
+            command += " --api-workers 0 --load-balancer-urls="
         return Unit(name, "backend", "backend node", command, files, directives)
 
     def _list_addresses(self, port_name: str) -> list[str]:
