@@ -59,4 +59,6 @@ Their primary wrote 13 to 54 MB of WAL a second. One process for each segment to
 | Upload the waiting segments concurrently. | The archive would have gaps in a backlog, which a restore refuses and which trigger a base backup. |
 | The process goes on with the waiting segments, in order, and marks each as done. | Chosen: 0.20 to 0.24 s for each segment, or about 75 MB a second. |
 
+Marking the last one too left `pg_stat_archiver` behind, which three restore tests noticed. PostgreSQL now uploads that one itself.
+
 These are two alternating runs with real segments, which compressed to 6 MB, against Moto on the same machine. Each segment needs two requests, so 30 ms of round trip to the bucket would leave about 55 MB a second.

@@ -427,9 +427,9 @@ def test_an_upload_takes_the_waiting_segments_in_order_up_to_a_failure(bucket, t
     (status_directory := tmp_path / "pg_wal/archive_status").mkdir(parents=True)
     (tmp_path / "global").mkdir()
     (tmp_path / "global/pg_control").write_bytes(bytes(8))
-    for number in range(1, 7):
+    for number in range(1, 8):
         (tmp_path / "pg_wal" / format_segment(number)).write_bytes(bytes([number]))
-        if number != 6:  # This one is still being written.
+        if number != 7:  # This one is still being written.
             (status_directory / f"{format_segment(number)}.ready").touch()
 
     def upload_until(failing_number, first_number):

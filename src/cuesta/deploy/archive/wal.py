@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import UTC, datetime
 from io import BytesIO
+from itertools import takewhile
 from pathlib import Path
 
 from cuesta.deploy.archive.bucket import (
@@ -30,7 +31,7 @@ MAX_PENDING_SEGMENT_COUNT = 16
 DOWNLOAD_ATTEMPT_COUNT = 3
 EXIT_NOT_FOUND = 100  # No other failure of the command line has this status.
 
-_MAX_FOLLOWING_SEGMENT_COUNT = 31  # PostgreSQL's time of the last upload then stays current.
+_MAX_BATCH_SIZE = 32  # PostgreSQL's time of the last upload then stays current.
 _TIMELINE_DIGIT_COUNT = 8
 _DIRECTORY_DIGIT_COUNT = 16
 _SEGMENTS_PER_DIRECTORY = 2**32 // SEGMENT_BYTES
@@ -95,14 +96,13 @@ def upload_wal_file(bucket: Bucket, path: Path) -> None:
     _upload_file(bucket, path)
     if not _SEGMENT_PATTERN.fullmatch(path.name):
         return
-    timeline, first_number = get_timeline(path.name), get_segment_number(path.name) + 1
-    # PostgreSQL repeats a failed upload, and reports its error.
+    timeline, number = get_timeline(path.name), get_segment_number(path.name)
+    names = (format_segment_name(timeline, number + index + 1) for index in range(_MAX_BATCH_SIZE))
+    status_paths = takewhile(Path.exists, (path.parent / f"archive_status/{name}.ready" for name in names))
+    # The last is left to PostgreSQL, so that its statistics name it. It also repeats and reports a failure.
     with suppress(ClusterError, FileNotFoundError):
-        for number in range(first_number, first_number + _MAX_FOLLOWING_SEGMENT_COUNT):
-            name = format_segment_name(timeline, number)
-            if not (status_path := path.parent / "archive_status" / f"{name}.ready").exists():
-                return
-            _upload_file(bucket, path.with_name(name))
+        for status_path in list(status_paths)[:-1]:
+            _upload_file(bucket, path.with_name(status_path.stem))
             status_path.rename(status_path.with_suffix(".done"))
 
 
