@@ -18,4 +18,4 @@ A host with only a database has no fleet key, by which an installation recognize
 
 ## Checks
 
-PROD_RESULT
+The tests render each kind of host, and each refusal.
