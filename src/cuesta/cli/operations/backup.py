@@ -111,6 +111,9 @@ def _parse_fleet_key(text: str | None) -> bytes | None:
 
 def _describe_contents(manifest: Manifest) -> str:
     nouns_by_table = {"ranches": "ranch", "collars": "collar", "edits": "edit", "receipts": "receipt"}
+    counts = manifest.row_counts | {
+        "receipts": manifest.row_counts["receipts"] + manifest.packed_receipt_count
+    }
     return ", ".join(
-        format_count(manifest.row_counts[table], noun, plural=table) for table, noun in nouns_by_table.items()
+        format_count(counts[table], noun, plural=table) for table, noun in nouns_by_table.items()
     )

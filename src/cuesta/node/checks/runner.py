@@ -1,7 +1,7 @@
 """Assembles the periodic checks of a node's ranches."""
 
 from cuesta.domain.clock import Clock
-from cuesta.node.checks import rollouts, screening, signals
+from cuesta.node.checks import packing, rollouts, screening, signals
 from cuesta.node.checks.conditions import ConditionChecks
 from cuesta.node.membership.ownership import Ownership
 from cuesta.node.observability.ranch_health import RanchHealthMonitor
@@ -25,6 +25,7 @@ class Checks:
         self.rollouts = rollouts.RolloutChecks(database.background, ranches, tasks, clock)
         self.health = RanchHealthMonitor(database.background, ranches, tasks, clock)
         self._conditions = ConditionChecks(database.background, ranches, tasks, loop_monitor, clock)
+        self._packing = packing.ReceiptPacking(database.background, ranches, tasks, clock)
         self._tasks = tasks
 
     def start_tasks(self) -> None:
@@ -32,3 +33,4 @@ class Checks:
         self._tasks.start_periodic(self.rollouts.poll_due_ranches, rollouts.INTERVAL_S)
         self._tasks.start_periodic(self.health.measure_health, screening.STEP_INTERVAL_S)
         self._tasks.start_periodic(self._conditions.check_conditions, screening.STEP_INTERVAL_S)
+        self._tasks.start_periodic(self._packing.pack_due_ranches, packing.INTERVAL_S)

@@ -54,6 +54,7 @@ class Manifest(msgspec.Struct, frozen=True):
     row_counts: dict[str, int]
     migration_ids: list[str] | None = None
     """In the order of application. Releases 0.1.0 and 0.2.0 wrote only their count, `schema_version`."""
+    packed_receipt_count: int = 0
 
 
 async def write_backup(database: Database, path: Path, fleet_key: bytes | None = None) -> Manifest:
@@ -132,7 +133,11 @@ async def _dump_tables(connection: Connection, tables: list[str], archive: ZipFi
         row_counts[table] = int(status.removeprefix("COPY "))
     migration_ids = await list_applied_migration_ids(connection)
     taken_at = await connection.fetchval("SELECT now()")
-    return Manifest(len(migration_ids), taken_at, row_counts, migration_ids)
+    packed_count = 0
+    if "receipt_blocks" in tables:
+        query = "SELECT coalesce(sum(cardinality(tags)), 0) FROM receipt_blocks"
+        packed_count = await connection.fetchval(query)
+    return Manifest(len(migration_ids), taken_at, row_counts, migration_ids, packed_count)
 
 
 async def _list_tables(connection: Connection) -> dict[str, list[str]]:

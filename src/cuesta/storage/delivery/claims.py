@@ -30,14 +30,14 @@ _TRACKED_FENCE_COUNT = REFERENCE_CAPABILITIES.known_fence_count
 # OFFSET 0 keeps each lookup an index scan, whatever the statistics say.
 _INSERT_RECEIPTS = f"""
     WITH accepted AS (
-        SELECT claims.*, assigned.ranch_id, locked.ranch_id AS collar_ranch_id
+        SELECT claims.*, assigned.ranch_id, locked.ranch_id AS collar_ranch_id, packed_version
         FROM json_to_recordset($1) AS claims (
             index integer, dev_eui text, version integer, kind text, tag text, received_at float8,
             gateway_ids text[], has_handover boolean, previous_fingerprint bigint, fingerprint integer,
             owner_ranch_id text, owner_revision bigint, key_digest text, is_key_derived boolean
         ), LATERAL (SELECT xmin FROM collars WHERE dev_eui = claims.dev_eui OFFSET 0) AS seen, LATERAL (
-            SELECT ranch_id, key FROM collars WHERE dev_eui = claims.dev_eui AND xmin = seen.xmin
-            FOR NO KEY UPDATE SKIP LOCKED
+            SELECT ranch_id, key, packed_version FROM collars
+            WHERE dev_eui = claims.dev_eui AND xmin = seen.xmin FOR NO KEY UPDATE SKIP LOCKED
         ) AS locked, find_assignment(claims.dev_eui, claims.version) AS assigned
         WHERE owner_ranch_id IS NULL OR (
             owner_ranch_id = locked.ranch_id AND owner_ranch_id = assigned.ranch_id
@@ -52,7 +52,10 @@ _INSERT_RECEIPTS = f"""
         )
         SELECT dev_eui, version, kind, ranch_id, decode(tag, 'base64'), received_at, gateway_ids,
             has_handover, previous_fingerprint
-        FROM accepted ORDER BY received_at
+        FROM accepted a WHERE version > packed_version OR NOT EXISTS (
+            SELECT FROM receipt_blocks WHERE dev_eui = a.dev_eui AND kind = a.kind
+                AND a.version = ANY (versions) OFFSET 0
+        ) ORDER BY received_at
         ON CONFLICT DO NOTHING RETURNING dev_eui, version, kind, received_at
     ), latest AS (
         SELECT dev_eui, max(i.received_at) AS received_at,

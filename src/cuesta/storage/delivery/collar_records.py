@@ -14,7 +14,6 @@ from msgspec import structs
 from cuesta.domain.schedules import MOVE_HORIZON
 from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.fence import MAX_VERSION, Assignment, Fence
-from cuesta.protocol.handover import MAX_OPEN_FENCE_COUNT
 from cuesta.protocol.records import CollarRecord
 from cuesta.protocol.report import Containment
 from cuesta.storage.collars.collar_states import (
@@ -27,7 +26,7 @@ from cuesta.storage.collars.keys import resolve_key
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.connection.database import Connection
 from cuesta.storage.plans.possible_versions import fetch_possible_versions
-from cuesta.storage.plans.versions import fetch_assignments
+from cuesta.storage.plans.versions import LOADED_RECEIPT_COUNT, fetch_assignments
 
 _Versions = tuple[int, ...]
 
@@ -48,7 +47,7 @@ _PROFILE_COLUMNS = f"""
                 confirmed_version,
                 CASE WHEN capabilities IS NOT NULL THEN coalesce(settled_version, 0) + 1 END
             )
-        ORDER BY version DESC LIMIT {2 * MAX_OPEN_FENCE_COUNT}
+        ORDER BY version DESC LIMIT {LOADED_RECEIPT_COUNT}
     ), ' ') ELSE '' END,
     {RELEASE_VERSION},
     CASE WHEN {AWAITS_REPORT} THEN (

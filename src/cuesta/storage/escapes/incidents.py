@@ -5,6 +5,7 @@ from typing import Literal, NamedTuple
 
 from cuesta.domain.status import SILENCE_S
 from cuesta.domain.timestamps import is_delayed_walk
+from cuesta.protocol.fence import MAX_VERSION
 from cuesta.protocol.records import ContainmentReport
 from cuesta.protocol.report import Containment
 from cuesta.storage.collars.collar_states import REPORTED_CONTAINMENT
@@ -29,14 +30,12 @@ _IS_UNPROVEN_SILENCE = f"""(kind = 'silent' AND (
 # This selects the time by which the collar `c` enforced no fence that a restore has lost. A handover keeps
 # such a fence open, and continues through a version without a handover that repeats the lost active fence.
 # A collar without capabilities runs protocol 1, which has no handovers and reports no closed fences.
-_SELECT_KNOWN_AT = """
-    SELECT greatest(coalesce(min(received_at), 'Infinity'), coalesce(least(
-        (SELECT min(reported_at) FROM settled_versions WHERE dev_eui = c.dev_eui AND version > version_floor),
-        min(received_at) FILTER (WHERE NOT has_handover AND NOT EXISTS (
-            SELECT FROM contacts WHERE dev_eui = c.dev_eui AND capabilities NOTNULL
-        ))
-    ), 'Infinity')) AS known_at
-    FROM receipts WHERE dev_eui = c.dev_eui AND version > version_floor AND kind = 'confirmed'
+_SELECT_KNOWN_AT = f"""
+    SELECT greatest(coalesce(min(received_at) FILTER (WHERE kind = 'confirmed'), 'Infinity'), coalesce(
+        min(received_at) FILTER (WHERE kind = 'settled' OR kind = 'confirmed' AND NOT has_handover
+            AND NOT EXISTS (SELECT FROM contacts WHERE dev_eui = c.dev_eui AND capabilities NOTNULL)),
+        'Infinity'
+    )) AS known_at FROM find_receipts(c.dev_eui, version_floor + 1, {MAX_VERSION})
 """
 
 _UPDATE_UNFENCED_PERIODS = f"""

@@ -9,10 +9,10 @@ from cuesta.storage.ranches.transactions import LockedRanch
 
 # These are the fences that the collar has confirmed since the warning `a`, before its reported version.
 _CONFIRMED_FENCES = """
-    FROM contacts c JOIN receipts r USING (dev_eui),
+    FROM contacts c, find_receipts(a.dev_eui, 0, reported_version - 1) r,
         find_assignment(a.dev_eui, reported_version) AS active JOIN edits reported USING (edit_id),
         find_assignment(a.dev_eui, r.version) AS earlier JOIN edits confirmed USING (edit_id)
-    WHERE dev_eui = a.dev_eui AND r.kind = 'confirmed' AND r.version < reported_version
+    WHERE c.dev_eui = a.dev_eui AND r.kind = 'confirmed'
         AND greatest(received_at, earlier.assigned_at) >= a.saved_at
 """
 

@@ -15,9 +15,12 @@ from asyncpg import Record
 from cuesta.domain.handovers import Handover, VersionFence
 from cuesta.domain.schedules import VERSION_BURST
 from cuesta.protocol.fence import Assignment
+from cuesta.protocol.handover import MAX_OPEN_FENCE_COUNT
 from cuesta.storage.connection.database import Connection
 from cuesta.storage.plans.edit_records import decode_fence
 from cuesta.storage.ranches.transactions import LockedRanch, RanchSnapshot
+
+LOADED_RECEIPT_COUNT = 2 * MAX_OPEN_FENCE_COUNT  # An owner reads this many, up to the confirmed version.
 
 # A later release may raise the ceiling, but must never lower it.
 INITIAL_VERSION_CEILING = 500_000

@@ -29,7 +29,7 @@ _SELECT_GROUPS = f"""
         SELECT count(*), array_agg(dev_eui) FILTER (WHERE $4), assigned_version, receipt_version, cohort_id,
             {FACT_NAMES}
         FROM (
-            SELECT dev_eui, max(assigned) AS assigned_version, max(confirmed) AS receipt_version FROM (
+            SELECT dev_eui, max(assigned) AS assigned_version, max(confirmed) AS unpacked_version FROM (
                 SELECT dev_eui, versions[width_bucket(last_version, versions)] AS assigned, NULL AS confirmed
                 FROM (
                     SELECT cohort_id, array_agg(version ORDER BY version) AS versions,
@@ -43,7 +43,13 @@ _SELECT_GROUPS = f"""
                 WHERE ranch_id = $1 AND version = ANY (edit_versions) AND kind = 'confirmed'
             ) AS entries GROUP BY dev_eui HAVING max(assigned) IS NOT NULL
         ) a, LATERAL (
-            SELECT CASE WHEN c.ranch_id = $1 THEN cohort_id END AS cohort_id, {FACT_COLUMNS}
+            SELECT CASE WHEN c.ranch_id = $1 THEN cohort_id END AS cohort_id, {FACT_COLUMNS},
+                greatest(unpacked_version, CASE WHEN packed_version >= edit_versions[1] THEN (
+                    SELECT max(version) FROM packed_receipts r
+                    WHERE dev_eui = a.dev_eui AND kind = 'confirmed' AND last_version >= edit_versions[1]
+                        AND first_version <= edit_versions[cardinality(edit_versions)]
+                        AND version = ANY (edit_versions) AND r.ranch_id = $1
+                ) END) AS receipt_version
             FROM collars c LEFT JOIN contacts USING (dev_eui) WHERE c.dev_eui = a.dev_eui OFFSET 0
         ) AS facts GROUP BY assigned_version, receipt_version, cohort_id, {FACT_NAMES}
     ) AS groups
@@ -202,9 +208,9 @@ async def list_collar_progress(
     dev_euis, versions = [entry[0] for entry in entries], [entry[1] for entry in entries]
     rows = await ranch.connection.fetch(
         """
-        SELECT dev_eui, kind, received_at
+        SELECT r.dev_eui, kind, received_at
         FROM unnest($1::text[], $2::integer[]) AS entry (dev_eui, version)
-        JOIN receipts USING (dev_eui, version)
+        CROSS JOIN find_receipts(entry.dev_eui, entry.version, entry.version) r
         """,
         dev_euis,
         versions,

@@ -40,20 +40,15 @@ _SELECT_BOUNDS = f"""
             THEN least(coalesce(settled_version, oldest_version), confirmed_version)
         ELSE coalesce(confirmed_version, 0)
     END, ARRAY(
-        SELECT received_at FROM receipts WHERE dev_eui = c.dev_eui AND kind = 'confirmed'
-            AND version > coalesce(confirmed_version, 0) AND received_at > ended_at ORDER BY version LIMIT $4
+        SELECT received_at
+        FROM find_next_confirmations(c.dev_eui, coalesce(confirmed_version, 0), ended_at, $4)
     ) FROM unnest($1::text[], $2::float8[]) AS c (dev_eui, ended_at), LATERAL (
-        SELECT max(version) AS settled_version FROM settled_versions
-        WHERE dev_eui = c.dev_eui AND reported_at <= $3
+        SELECT max(version) AS settled_version FROM find_latest_receipts(c.dev_eui, 'settled', $3, 1)
     ) AS settled, LATERAL (
         SELECT CASE WHEN count(*) = {_MAX_LOOKBACK_COUNT} THEN min(version) WHEN count(*) > 0 THEN 0 END
                 AS oldest_version,
             max(version) AS confirmed_version, bool_or(has_handover) AS has_handover
-        FROM (
-            SELECT version, has_handover FROM receipts
-            WHERE dev_eui = c.dev_eui AND kind = 'confirmed' AND received_at <= $3
-            ORDER BY version DESC LIMIT {_MAX_LOOKBACK_COUNT}
-        ) AS latest
+        FROM find_latest_receipts(c.dev_eui, 'confirmed', $3, {_MAX_LOOKBACK_COUNT})
     ) AS confirmed
 """
 
@@ -61,11 +56,12 @@ _SELECT_BOUNDS = f"""
 _SELECT_REPORT_TIMES = """
     SELECT dev_eui, r.*
     FROM unnest($1::text[], $2::integer[], $3::float8[]) AS c (dev_eui, first_version, ended_at), LATERAL (
-        SELECT version, kind, received_at, has_handover FROM receipts
-        WHERE dev_eui = c.dev_eui AND version >= first_version AND received_at <= ended_at
+        SELECT version, kind, received_at, has_handover FROM unpacked_receipts
+        WHERE dev_eui = c.dev_eui AND version >= c.first_version AND received_at <= ended_at
         UNION ALL
-        SELECT version, 'settled', reported_at, false FROM settled_versions
-        WHERE dev_eui = c.dev_eui AND version >= first_version AND reported_at <= ended_at
+        SELECT version, kind, received_at, has_handover FROM packed_receipts
+        WHERE dev_eui = c.dev_eui AND version >= c.first_version AND received_at <= ended_at
+            AND last_version >= c.first_version AND first_at <= ended_at
     ) r LIMIT $4
 """
 
@@ -186,7 +182,8 @@ async def _add_report_times(ranch: RanchSnapshot, histories: Mapping[str, Collar
                 if has_handover:
                     history.handover_versions.add(version)
             else:
-                (history.stored_times if kind == "stored" else history.settled_times)[version] = time
+                times = history.stored_times if kind == "stored" else history.settled_times
+                times[version] = min(time, times.get(version, time))  # A packed version can be settled again.
 
 
 async def _fetch_last_early_version(ranch: RanchSnapshot, histories: Collection[CollarHistory]) -> int:

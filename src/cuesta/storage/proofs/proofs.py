@@ -5,11 +5,13 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cache
-from typing import NamedTuple
+from itertools import groupby
+from operator import itemgetter
+from typing import Any, NamedTuple
 
 from cuesta.domain.handovers import Handover
 from cuesta.domain.history import Interval, Period, Span, list_uncovered_spans
-from cuesta.storage.connection.batches import iterate_batches
+from cuesta.storage.connection.batches import iterate_batches, iterate_with_pauses
 from cuesta.storage.connection.threads import compute_in_transaction
 from cuesta.storage.plans.edit_records import Edit, fetch_edit, fetch_edits
 from cuesta.storage.plans.versions import fetch_version_fences
@@ -24,28 +26,48 @@ from cuesta.storage.proofs.intervals import (
 from cuesta.storage.proofs.proof_incidents import AnimalIncident, fetch_period_incidents
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
+# This selects each collar's receipts for the versions $3 to $4, and its next confirmation after those.
 _SELECT_RECEIPTS = """
-    SELECT ARRAY(
-        SELECT (kind, encode(tag, 'hex'), received_at, gateway_ids, has_handover, previous_fingerprint)
-        FROM receipts
-        WHERE dev_eui = a.dev_eui AND version = a.version ORDER BY received_at, kind DESC
+    SELECT dev_eui, ARRAY(
+        SELECT (
+            version, ranch_id = $1, kind, encode(tag, 'hex'), received_at, gateway_ids, has_handover,
+            previous_fingerprint
+        ) FROM find_receipts(c.dev_eui, first_version, last_version) WHERE kind <> 'settled'
+        ORDER BY version, received_at, kind DESC
     ), (
-        SELECT CASE WHEN ranch_id = $1 THEN received_at END FROM receipts
-        WHERE dev_eui = a.dev_eui AND version > a.version AND kind = 'confirmed' ORDER BY version LIMIT 1
-    ) FROM unnest($2::text[], $3::integer[]) WITH ORDINALITY AS a (dev_eui, version, index) ORDER BY index
+        SELECT CASE WHEN ranch_id = $1 THEN received_at END
+        FROM find_next_confirmations(c.dev_eui, last_version, '-Infinity', 1)
+    ) FROM unnest($2::text[], $3::integer[], $4::integer[]) AS c (dev_eui, first_version, last_version)
 """
 
 # A collar whose clock is ahead can activate the versions $2 before their time $3. It then confirms one of
-# them, or confirms a later version before that version's own time.
+# them, or confirms a later version before that version's own time. $4 has the collars of those versions.
 _SELECT_FIRST_CONFIRMATION = """
-    SELECT min(first_received_at) FROM (
+    WITH v AS (
         SELECT DISTINCT version, activate_at FROM versions
         WHERE ranch_id = $1 AND version >= ($2::integer[])[1]
             AND (version = ANY ($2) OR (assigned_at <= $3::float8 AND activate_at NOTNULL))
-    ) v, LATERAL (
-        SELECT min(received_at) AS first_received_at FROM receipts
-        WHERE ranch_id = $1 AND version = v.version AND kind = 'confirmed'
-    ) r WHERE version = ANY ($2) OR first_received_at < activate_at
+    )
+    SELECT min(received_at) FROM v JOIN (
+        SELECT version, received_at FROM receipts
+        WHERE ranch_id = $1 AND version = ANY (ARRAY(SELECT version FROM v)) AND kind = 'confirmed'
+        UNION ALL
+        SELECT version, received_at FROM packed_receipts
+        WHERE dev_eui = ANY ($4) AND kind = 'confirmed' AND last_version >= ($2::integer[])[1]
+            AND first_version <= (SELECT max(version) FROM v)
+    ) r USING (version) WHERE version = ANY ($2) OR received_at < activate_at
+"""
+
+_SELECT_RECEIPT_VERSIONS = """
+    SELECT dev_eui, version FROM receipts WHERE ranch_id = $1 AND version = ANY ($2)
+    UNION ALL
+    SELECT dev_eui, version FROM packed_receipts WHERE dev_eui = ANY (ARRAY(
+        SELECT dev_eui FROM periods WHERE ranch_id = $1 AND (
+            cohort_id IN (SELECT cohort_id FROM versions WHERE edit_id = $3)
+            OR build_retired_cohort_id(dev_eui) IN (SELECT cohort_id FROM versions WHERE edit_id = $3)
+        )
+    )) AND kind IN ('confirmed', 'stored') AND last_version >= ($2::integer[])[1]
+        AND first_version <= ($2::integer[])[cardinality($2)] AND version = ANY ($2) AND ranch_id = $1
 """
 
 _HAS_EDIT = """(
@@ -152,7 +174,11 @@ async def fetch_edit_evidence(ranch: RanchSnapshot, edit_id: str) -> Evidence:
     periods = await fetch_periods(ranch, _HAS_EDIT, list(required_versions), edit_id)
     intervals = await _fetch_edit_intervals(ranch, periods, edit_id, edit_versions)
     start = await ranch.connection.fetchval(
-        _SELECT_FIRST_CONFIRMATION, ranch.ranch_id, edit_versions, edit.activate_at
+        _SELECT_FIRST_CONFIRMATION,
+        ranch.ranch_id,
+        edit_versions,
+        edit.activate_at,
+        {period.dev_eui for period in periods},
     )
     start = min(start or now, now)
     end_times: defaultdict[str, float] = defaultdict(float)
@@ -198,8 +224,8 @@ async def _fetch_required_versions(
     for group in await fetch_assignment_groups(ranch, [edit_id], with_dev_euis=True):
         for dev_eui in group.dev_euis:
             versions[dev_eui].add(group.version)
-    query = "SELECT dev_eui, version FROM receipts WHERE ranch_id = $1 AND version = ANY ($2)"
-    for dev_eui, version in await ranch.connection.fetch(query, ranch.ranch_id, edit_versions):
+    rows = await ranch.connection.fetch(_SELECT_RECEIPT_VERSIONS, ranch.ranch_id, edit_versions, edit_id)
+    for dev_eui, version in rows:
         versions[dev_eui].add(version)
     return versions
 
@@ -242,23 +268,42 @@ def _list_entries(
 
 
 async def _add_receipts(ranch: RanchSnapshot, entries: Sequence[_Entry]) -> list[AssignmentEvidence]:
-    dev_euis, versions = (
-        [entry.period.dev_eui for entry in entries],
-        [entry.interval.version for entry in entries],
-    )
-    rows = await ranch.connection.fetch(_SELECT_RECEIPTS, ranch.ranch_id, dev_euis, versions)
-    fences = await fetch_version_fences(ranch, set(versions))
+    versions: defaultdict[str, set[int]] = defaultdict(set)
+    for entry in entries:
+        versions[entry.period.dev_eui].add(entry.interval.version)
+    bounds = [list(map(select_bound, versions.values())) for select_bound in (min, max)]
+    rows = await ranch.connection.fetch(_SELECT_RECEIPTS, ranch.ranch_id, list(versions), *bounds)
+    receipts = {
+        dev_eui: _group_receipts(versions[dev_eui], *values)
+        async for dev_eui, *values in iterate_with_pauses(rows)
+    }
+    fences = await fetch_version_fences(ranch, set[int]().union(*versions.values()))
     return [
         AssignmentEvidence(
             *entry,
-            [
-                receipt
-                for receipt in map(ReceiptEvidence._make, receipts)
-                if receipt.received_at <= entry.period.reassigned_at
-            ],
+            [receipt for receipt in own_receipts if receipt.received_at <= entry.period.reassigned_at],
             replaced_at,
             fences[entry.interval.version].handover,
         )
-        async for batch in iterate_batches(list(zip(entries, rows, strict=True)))
-        for entry, (receipts, replaced_at) in batch
+        async for batch in iterate_batches(entries)
+        for entry in batch
+        for own_receipts, replaced_at in [receipts[entry.period.dev_eui][entry.interval.version]]
     ]
+
+
+def _group_receipts(
+    versions: set[int], rows: Sequence[tuple[Any, ...]], replaced_at: float | None
+) -> dict[int, tuple[list[ReceiptEvidence], float | None]]:
+    """Return each version's receipts, and the time of the next confirmation if that is for this ranch.
+
+    `rows` and `replaced_at` are the values of `_SELECT_RECEIPTS` for one collar.
+    """
+    rows_by_version = {version: list(group) for version, group in groupby(rows, itemgetter(0))}
+    result = {}
+    for version in sorted(versions | rows_by_version.keys(), reverse=True):
+        own_rows = rows_by_version.get(version, ())
+        result[version] = [ReceiptEvidence._make(row[2:]) for row in own_rows], replaced_at
+        for _, is_own_ranch, kind, _, received_at, *_ in own_rows:
+            if kind == "confirmed":
+                replaced_at = received_at if is_own_ranch else None
+    return result
