@@ -73,6 +73,9 @@ class ConstantLiveView:
     async def wait_for_version(self, ranch_id, version):
         pass
 
+    async def count_other_cpus(self):
+        return {}
+
     async def get_nodes(self):
         return [NodeView("node:1", True, 1, 3)]
 

@@ -13,6 +13,7 @@ from cuesta.api.event_polls import EventPolls
 from cuesta.api.live_view import LiveView
 from cuesta.api.proof_slots import ProofSlots
 from cuesta.domain.clock import Clock
+from cuesta.forecast.processes import PredictionProcesses
 from cuesta.service.overload import UploadSlots
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.service.settings import NodeSettings
@@ -31,6 +32,7 @@ class ApiContext:
     proof_slots: ProofSlots = field(default_factory=ProofSlots)
     event_polls: EventPolls = field(default_factory=EventPolls)
     event_counters: EventCounters = field(default_factory=EventCounters)
+    prediction_processes: PredictionProcesses = field(default_factory=PredictionProcesses)
     tasks: BackgroundTasks = field(default_factory=BackgroundTasks)
 
     def read_ranch(

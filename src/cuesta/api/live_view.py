@@ -17,6 +17,7 @@ from cuesta.reconciler.trace import DeliveryTrace
 
 LIVE_VIEW_TIMEOUT_S = 0.25
 SURVEY_TIMEOUT_S = 2.0
+PREDICTION_TIMEOUT_S = 3600.0  # A call to a peer that fails ends at once.
 
 
 class RanchView(Struct, frozen=True):
@@ -64,5 +65,11 @@ class LiveView(Protocol):
         """Return the links of the ranch's collars, within `SURVEY_TIMEOUT_S`."""
 
     async def get_trace(self, ranch_id: str, dev_eui: str) -> DeliveryTrace | None: ...
+
+    async def count_other_cpus(self) -> dict[str, int]:
+        """Count the CPUs that this node lacks, each for one of the peers that can use it, by address."""
+
+    async def predict_cell(self, address: str, cell: bytes) -> bytes | None:
+        """Call `PredictionProcesses.predict_cell` on a peer, within `PREDICTION_TIMEOUT_S`."""
 
     async def get_nodes(self) -> list[NodeView]: ...

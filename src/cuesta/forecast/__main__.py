@@ -1,32 +1,26 @@
-"""Reads a pickled `ForecastInput` from standard input, and writes the ranches' forecasts as JSON."""
+"""Answers the requests of `PredictionProcesses` on standard input, until that is closed."""
 
-import json
+import gc
 import os
-import pickle
 import sys
-from concurrent.futures import ProcessPoolExecutor
-from functools import partial
-from math import inf
 
-from msgspec.structs import replace
+import msgspec
 
 from cuesta.forecast.inputs import ForecastInput
 from cuesta.forecast.prediction import predict_cell
-
-MAX_PROCESS_COUNT = 8
+from cuesta.forecast.processes import LENGTH_BYTES, add_length
 
 
 def main() -> None:
-    forecast: ForecastInput = pickle.load(sys.stdin.buffer)
-    cells = sorted(
-        forecast.cells,
-        key=lambda ranches: -sum(len(herd.capabilities) for ranch in ranches for herd in ranch.herds),
-    )
-    with ProcessPoolExecutor(min(len(os.sched_getaffinity(0)), MAX_PROCESS_COUNT, len(cells) or 1)) as pool:
-        groups = pool.map(partial(predict_cell, replace(forecast, cells=[])), cells)
-        results = [result for group in groups for result in group]
-    results.sort(key=lambda result: (-(result.p99_s or (inf if result.is_late else 0)), result.ranch_id))
-    json.dump([result.model_dump() for result in results], sys.stdout)
+    # A simulation keeps most of its objects to the end, so one collection after each is enough.
+    gc.freeze()
+    gc.set_threshold(200_000)
+    while length := int.from_bytes(sys.stdin.buffer.read(LENGTH_BYTES)):
+        forecast = msgspec.msgpack.decode(sys.stdin.buffer.read(length), type=ForecastInput)
+        results = [result.model_dump() for cell in forecast.cells for result in predict_cell(forecast, cell)]
+        sys.stdout.buffer.write(add_length(msgspec.json.encode(results)))
+        sys.stdout.buffer.flush()
+        gc.collect()
 
 
 if __name__ == "__main__":

@@ -1,7 +1,8 @@
 """Collects a forecast's input from the database and from each ranch's owner."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass
 from functools import cache
 
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from cuesta.lorawan.sensitivity import GATEWAY_SENSITIVITY_DBM
 from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.fence import snap_point
 from cuesta.reconciler.links.survey import LinkCounts, RanchSurvey
+from cuesta.reconciler.settings import DeliverySettings
 from cuesta.schema.forecasts import ForecastMove, ForecastRequest
 from cuesta.service.membership.cells import assign_cells
 from cuesta.service.networks import build_default_network, build_networks
@@ -29,38 +31,69 @@ _PLANNING_HORIZON_S = 86_400
 _decode_capabilities = cache(Capabilities.from_int)
 
 
-async def observe_fleet(context: ApiContext, request: ForecastRequest) -> ForecastInput:
-    """Return the cells in which a herd moves, each with all of its ranches."""
-    names = await list_ranch_names(context.database, None)
+@dataclass(frozen=True)
+class FleetObserver:
+    """Observes each cell only when its turn comes, so that no step grows with the fleet."""
+
+    context: ApiContext
+    template: ForecastInput  # This has all gateways, and no cell.
+    cells: list[list[str]]  # These are the ranch ids of each cell in which a herd moves, the largest first.
+    names: dict[str, str]  # The keys of this and the next two are ranch ids.
+    settings: dict[str, DeliverySettings | None]
+    moves: dict[str, dict[str, HerdMove]] | None  # If this is None, each herd without a planned move moves.
+
+    async def observe_cell(self, ranch_ids: Sequence[str]) -> ForecastInput:
+        ranches = []
+        for ranch_id in ranch_ids:
+            moves = None if self.moves is None else self.moves.get(ranch_id, {})
+            ranch = await _observe_ranch(self.context, ranch_id, self.names[ranch_id], moves)
+            ranches.append(replace(ranch, settings=self.settings[ranch_id]))
+        observations = (each for ranch in ranches for herd in ranch.herds for each in herd.observations)
+        gateway_ids = self.template.gateways.keys() & {
+            key for each in observations for key in each.signals_dbm
+        }
+        gateways = {gateway_id: self.template.gateways[gateway_id] for gateway_id in gateway_ids}
+        return replace(self.template, cells=[ranches], gateways=gateways)
+
+
+async def create_observer(context: ApiContext, request: ForecastRequest) -> FleetObserver:
+    """Raise `NotFoundError` if `request` names an unknown ranch, herd or paddock."""
+    database = context.database
+    names = await list_ranch_names(database, None)
+    herd_sizes = await forecasts.count_herd_collars(database)
     moves_by_ranch = defaultdict(list)
     for move in request.moves or ():
         if move.ranch_id not in names:
             raise RanchNotFoundError(move.ranch_id)
         moves_by_ranch[move.ranch_id].append(move)
-    cell_ids = {ranch_id: ranch_id for ranch_id in names} | assign_cells(
-        await list_neighbours(context.database)
-    )
-    cells: dict[str, list[ObservedRanch]] = {cell_ids[ranch_id]: [] for ranch_id in moves_by_ranch or names}
-    _, records = await load_networks(context.database, context.settings.fleet_key)
+    herd_moves = {
+        ranch_id: await _resolve_moves(context, moves, herd_sizes[ranch_id])
+        for ranch_id, moves in moves_by_ranch.items()
+    }
+    cell_ids = {ranch_id: ranch_id for ranch_id in names} | assign_cells(await list_neighbours(database))
+    cells: dict[str, list[str]] = {cell_ids[ranch_id]: [] for ranch_id in moves_by_ranch or names}
+    for ranch_id in names:
+        cells.get(cell_ids[ranch_id], []).append(ranch_id)
+    _, records = await load_networks(database, context.settings.fleet_key)
     networks = build_networks(build_default_network(context.settings), records)
-    network_ids = await list_serving_network_ids(context.database, list(names))
-    for ranch_id, name in names.items():
-        if cell_ids[ranch_id] in cells:
-            moves = moves_by_ranch[ranch_id] if request.moves else None
-            ranch = await _observe_ranch(context, ranch_id, name, moves)
-            network = networks.get(network_ids[ranch_id][0])
-            cells[cell_ids[ranch_id]].append(replace(ranch, settings=network.delivery if network else None))
+    settings = {network_id: network.delivery for network_id, network in networks.items()}
+    network_ids = await list_serving_network_ids(database, list(names))
     gateways = {
         gateway_id: ObservedGateway(snap_point(*location) if location else None, limit)
-        for gateway_id, location, limit in await forecasts.list_gateway_facts(context.database)
+        for gateway_id, location, limit in await forecasts.list_gateway_facts(database)
     }
-    return ForecastInput(
-        context.settings.delivery, list(cells.values()), gateways, request.spread_s, request.deadline_s
+    return FleetObserver(
+        context,
+        ForecastInput(context.settings.delivery, [], gateways, request.spread_s, request.deadline_s),
+        sorted(cells.values(), key=lambda cell: -sum(sum(herd_sizes[each].values()) for each in cell)),
+        names,
+        {ranch_id: settings.get(network_ids[ranch_id][0]) for ranch_id in names},
+        herd_moves if request.moves else None,
     )
 
 
 async def _observe_ranch(
-    context: ApiContext, ranch_id: str, name: str, moves: Sequence[ForecastMove] | None
+    context: ApiContext, ranch_id: str, name: str, moves: Mapping[str, HerdMove] | None
 ) -> ObservedRanch:
     async with context.read_ranch(ranch_id) as ranch:
         herd_facts = await forecasts.fetch_herd_facts(ranch)
@@ -75,7 +108,7 @@ async def _observe_ranch(
         herd_moves = {herd_id: HerdMove(None, None) for herd_id in herd_ids if herd_id not in planned_ids}
     else:
         planned_ids = set()
-        herd_moves = await _resolve_moves(context, moves, herd_ids)
+        herd_moves = dict(moves)
     survey = await context.live_view.get_survey(ranch_id) or RanchSurvey(LinkCounts(), [])
     observations = {
         each.dev_eui: each
@@ -98,7 +131,7 @@ async def _observe_ranch(
 
 
 async def _resolve_moves(
-    context: ApiContext, moves: Sequence[ForecastMove], herd_ids: Sequence[str]
+    context: ApiContext, moves: Sequence[ForecastMove], herd_ids: Collection[str]
 ) -> dict[str, HerdMove]:
     """Return each herd's move. If a herd has several moves, the last one applies."""
     herd_moves: dict[str, HerdMove] = {}

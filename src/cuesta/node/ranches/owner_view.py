@@ -1,12 +1,15 @@
 """Implements the API's `LiveView` by asking each ranch's owner."""
 
 import asyncio
+import os
 from collections.abc import Callable, Sequence
+from pathlib import Path
 
 from msgspec import Struct
 
 from cuesta.api.live_view import (
     LIVE_VIEW_TIMEOUT_S,
+    PREDICTION_TIMEOUT_S,
     SURVEY_TIMEOUT_S,
     NodeView,
     Proposal,
@@ -26,6 +29,16 @@ from cuesta.service.runtime.loop_monitor import LoopMonitor
 
 RANCH_VIEW_PROCEDURE = "build_ranch_view"
 SURVEY_PROCEDURE = "build_survey"
+CPUS_PROCEDURE = "list_cpus"
+PREDICTION_PROCEDURE = "predict_cell"
+
+_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+
+
+def list_cpus() -> list[str]:
+    """Return a name for each CPU that this process may use, which is the same for all nodes of a machine."""
+    boot_id = _BOOT_ID_PATH.read_text().strip()
+    return [f"{boot_id}/{index}" for index in os.sched_getaffinity(0)]
 
 
 class RanchQuery(Struct, frozen=True):
@@ -89,6 +102,21 @@ class OwnerView:
             return await self.build_ranch_view(query)
         try:
             return await self._peers.call(owner, RANCH_VIEW_PROCEDURE, query, RanchView, LIVE_VIEW_TIMEOUT_S)
+        except CallError:
+            return None
+
+    async def count_other_cpus(self) -> dict[str, int]:
+        cpus_by_address = await self._peers.call_reachable(CPUS_PROCEDURE, None, list[str], SURVEY_TIMEOUT_S)
+        counted_cpus = set(list_cpus())
+        counts = {}
+        for address, cpus in sorted(cpus_by_address.items()):
+            counts[address] = len(set(cpus) - counted_cpus)
+            counted_cpus.update(cpus)
+        return counts
+
+    async def predict_cell(self, address: str, cell: bytes) -> bytes | None:
+        try:
+            return await self._peers.call(address, PREDICTION_PROCEDURE, cell, bytes, PREDICTION_TIMEOUT_S)
         except CallError:
             return None
 

@@ -20,6 +20,7 @@ from starlette.types import Message, Receive, Scope, Send
 
 from cuesta.api import stalled_writes
 from cuesta.node.node import Node
+from cuesta.node.ranches.owner_view import CPUS_PROCEDURE, PREDICTION_PROCEDURE, list_cpus
 from cuesta.node.workers.channel import Channel, ChannelError
 from cuesta.node.workers.fork_server import ForkServer
 from cuesta.node.workers.urgency import UrgentSlots, detect_urgency
@@ -128,6 +129,9 @@ class _Worker:
             return request.unread_messages.pop(0)
         return await request.receive() if request else {"type": "http.disconnect"}
 
+    async def predict_cell(self, cell: bytes) -> Any:
+        return await (await self._open_channel()).call("predict_cell", cell)
+
     async def is_abandoned(self, request_id: int) -> bool:
         """Return whether the request's connection is closed."""
         if request := self._requests.get(request_id):
@@ -194,6 +198,8 @@ class WorkerPool:
     def __init__(self, fork_server: ForkServer, node: Node) -> None:
         self._node = node
         self._bulk_worker = _Worker(fork_server, node, overload.BULK_WORKER_NICENESS)
+        node.connections.add_procedure(CPUS_PROCEDURE, None, lambda _: list_cpus())
+        node.connections.add_procedure(PREDICTION_PROCEDURE, bytes, self._bulk_worker.predict_cell)
         self._urgent_worker = self._bulk_worker
         self._stream_worker = _Worker(fork_server, node, 0)  # It starts with the first stream.
         self._streamed_at = 0.0

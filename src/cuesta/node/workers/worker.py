@@ -14,7 +14,7 @@ import uvloop
 from starlette.types import Message, Scope
 
 from cuesta.api.app import create_app
-from cuesta.api.context import classify_request
+from cuesta.api.context import ApiContext, classify_request
 from cuesta.api.live_view import LiveView
 from cuesta.node.workers.channel import Channel
 from cuesta.node.workers.notifier import Notifier
@@ -68,6 +68,7 @@ class ApiWorker:
                 self.warm_up,
                 self.send_notifications,
                 self.prune_status_log,
+                self.predict_cell,
             ]
         )
         pool_size = WORKER_POOL_SIZE if settings.api_worker_count else SOLE_WORKER_POOL_SIZE
@@ -132,6 +133,10 @@ class ApiWorker:
     async def prune_status_log(self) -> None:
         with suppress(StoreUnavailableError):
             await self._log_pruner.prune_status_log()
+
+    async def predict_cell(self, cell: bytes) -> bytes:
+        context: ApiContext = self._app.state.context
+        return await context.prediction_processes.predict_cell(cell)
 
     async def handle_request(
         self, request_id: int, scope: Scope, clock_offset_bounds_s: tuple[float, float]

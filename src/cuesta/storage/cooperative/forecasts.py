@@ -1,11 +1,12 @@
 """What a forecast reads about the fleet, and the forecasts' status and results."""
 
+from collections import defaultdict
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 from typing import Any, NamedTuple
 
 from cuesta.protocol.fence import Fence
-from cuesta.storage.connection.database import Database
+from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
 from cuesta.storage.errors import ConflictError, NotFoundError
 from cuesta.storage.plans.versions import fetch_assignments
 from cuesta.storage.ranches.attempts import Attempt, claim_request
@@ -52,6 +53,17 @@ async def fetch_herd_facts(ranch: RanchSnapshot) -> list[HerdFacts]:
         HerdFacts._make([*values, tuple(dict.fromkeys(fences[each] for each in versions if each in fences))])
         for *values, versions in rows
     ]
+
+
+async def count_herd_collars(database: Database) -> defaultdict[str, dict[str, int]]:
+    """Count the active collars, by ranch id and herd id."""
+    query = "SELECT ranch_id, herd_id, count(*) FROM collars WHERE retired_at IS NULL GROUP BY 1, 2"
+    async with database.read(BULK_TIMEOUT_S) as connection:
+        rows = await connection.fetch(query)
+    counts: defaultdict[str, dict[str, int]] = defaultdict(dict)
+    for ranch_id, herd_id, collar_count in rows:
+        counts[ranch_id][herd_id] = collar_count
+    return counts
 
 
 async def list_gateway_facts(database: Database) -> list[tuple[str, list[float] | None, int | None]]:
