@@ -64,6 +64,22 @@ def test_members_that_have_heard_no_test_frame_get_group_frames():
     assert get_radio(herd)._context.radio_use.group_fragment_count >= COLLAR_COUNT
 
 
+def test_member_that_loses_its_first_test_frames_stays_in_its_group():
+    herd = Herd()
+    device = get_radio(herd)._devices[herd.collars[0].record.dev_eui]
+    device.receive_group_frame = lambda *_, **__: None
+    herd.advance(-3000)
+    assert len(herd.roster.members[herd.collars[0].record.dev_eui].failed_gateway_ids) > 3
+    del device.receive_group_frame
+    assert all(collar.status.has_heard_group for collar in herd.advance(-1).collars)
+
+
+def test_collars_with_small_reports_get_a_lost_set_up_again():
+    overrides = "radio.region=US915", "radio.min_spreading_factor=10", "radio.frame_loss_probability=0.25"
+    herd = Herd(*overrides).advance(-1)
+    assert sum(bool(firmware.membership) for firmware in herd.firmwares) >= COLLAR_COUNT - 1
+
+
 def test_edit_that_replaces_an_unconfirmed_release_stays_urgent():
     herd = Herd("collar.group_fraction=0").advance(SETTLED_S)
     collar, deliveries = herd.collars[0], herd.reconciler._dispatcher.backlog.by_collar

@@ -45,7 +45,7 @@ class Gateway:
     def __init__(self, gateway_id: str, settings: DeliverySettings, is_shared: bool) -> None:
         self.gateway_id = gateway_id
         self.last_seen_at = 0.0
-        # This is the time of the latest uplink that the gateway could have answered with a unicast fragment.
+        # This is the latest time at which a collar needed a fragment from the gateway, at once or very soon.
         self.fragment_needed_at = 0.0
         self.location: Location | None = None
         self.has_gps_time = False  # This copy of its clock's value spares most uplinks three cache misses.
@@ -102,6 +102,7 @@ class Gateway:
         account = self.get_account(sub_band)
         return (
             time - self.fragment_needed_at > MINUTE_S
+            and not self.estimate_slot_cost_s(time, time)
             and account.get_used_s(time) < _IDLE_SHARE * account.allowance_s
         )
 

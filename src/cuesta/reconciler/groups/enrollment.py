@@ -11,6 +11,7 @@ from cuesta.reconciler.groups.roster import CYCLE_S
 # Loss comes in bursts. After this many failures, the collar is probably deaf or has another key.
 _PROMPT_ATTEMPT_COUNT = 12
 _MAX_RETRY_INTERVAL_S = 86_400.0
+_MAX_UNKNOWN_LABEL_S = 4 * CYCLE_S
 
 
 class _Attempts(Struct, gc=False):
@@ -26,14 +27,19 @@ class Enrollment:
     def build_setup(self, collar: CollarState, membership: Membership | None, now: float) -> bytes | None:
         """Return the set-up for `membership`; None if the collar has it, or if it is too early to retry."""
         dev_eui = collar.record.dev_eui
-        if not collar.status or collar.status.group_label == (membership.group.label if membership else 0):
+        # A weak link can lose every report of the label. A set-up then makes the collar report its new one.
+        is_unknown = not collar.status and collar.duration_without_status_s < _MAX_UNKNOWN_LABEL_S
+        label = collar.status.group_label if collar.status else 0
+        if is_unknown or label == (membership.group.label if membership else 0):
             self._attempts.pop(dev_eui, None)
             return None
         attempts = self._attempts.get(dev_eui)
         if attempts is None or attempts.membership != membership:
             attempts = self._attempts[dev_eui] = _Attempts(membership)
-        # A small report can omit the label, although the set-up has arrived.
-        if now < attempts.retry_at or (attempts.count and collar.duration_without_status_s):
+        # A small report can omit the label, although the set-up has arrived. One of protocol 3 has a new
+        # label first, and repeats an unchanged one only every few hours.
+        may_have_arrived = attempts.count and collar.duration_without_status_s and not collar.is_protocol_3
+        if now < attempts.retry_at or may_have_arrived:
             return None
         if not collar.is_protocol_3:  # Its group has a shared key.
             return build_leave_payload(collar.record.key, dev_eui)

@@ -6,6 +6,7 @@ from cuesta.protocol.report import TransferState
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.groups.messages import OutgoingMessage
 from cuesta.reconciler.groups.roster import Member
+from cuesta.reconciler.groups.trials import SUSPICIOUS_TEST_COUNT
 from cuesta.reconciler.transfers.delivery import Delivery
 
 # Unicast takes over after this many misses, so no fault of a group can stop a delivery.
@@ -22,9 +23,9 @@ class MemberTransfer(Struct, gc=False):
     prompted_rounds: frozenset[int] = frozenset()  # Those of them whose frame was addressed to the member.
     unheard_count: int = 0  # The member was expected in this many bursts since then.
     tried_gateway_ids: frozenset[str] = frozenset()  # They have sent a frame since the last progress.
-    # The consecutive reports that showed no progress, whatever was sent, and the frames refused meanwhile.
+    # The consecutive reports without progress after a sent or reserved frame, and the refused frames.
     miss_count: int = 0
-    has_reported: bool = False
+    has_reservation: bool = False  # A gateway was reserved for the window after the latest report.
     has_foreign_frames: bool = False  # The member has collected a message that no node seems to have sent.
     has_failed: bool = False  # A message or a unicast body has failed, so only a whole unicast body will do.
 
@@ -39,14 +40,12 @@ class MemberTransfer(Struct, gc=False):
 
     @property
     def needs_unicast(self) -> bool:
-        has_missed_test = bool(self.member.failed_gateway_ids) and not self.member.has_heard_group(
-            self.collar
-        )
-        return self.miss_count >= MAX_MISS_COUNT or has_missed_test or not self.may_reserve
+        has_missed_tests = len(self.member.failed_gateway_ids) >= SUSPICIOUS_TEST_COUNT
+        return self.miss_count >= MAX_MISS_COUNT or has_missed_tests or not self.may_reserve
 
     @property
     def may_reserve(self) -> bool:
-        """Misses are often due to a full gateway, where unicast is no remedy. So frames keep priority."""
+        """A round that a full gateway has left out is no miss, because unicast is no remedy for it."""
         return not (
             self.miss_count >= _MAX_RESERVING_MISS_COUNT
             or self.has_foreign_frames
@@ -63,7 +62,7 @@ class MemberTransfer(Struct, gc=False):
         """`reported_message` is the one that the report's group progress names, if it is known."""
         progress, plan = self.collar.group_progress, self.delivery.body_plan
         is_own = reported_message is not None and reported_message.content == plan.content
-        held_count = 0
+        held_count, expects_progress = 0, self.has_reservation or bool(self.sent_rounds)
         if progress and not reported_message:
             self.has_foreign_frames = True
         elif progress and reported_message and is_own and reported_message.member_bitmap & self.member.bit:
@@ -76,10 +75,10 @@ class MemberTransfer(Struct, gc=False):
         if held_count > self.held_count:
             self.miss_count, self.tried_gateway_ids = 0, frozenset()
         else:
-            self.miss_count += self.has_reported
+            self.miss_count += expects_progress
         self.held_count, self.unheard_count = held_count, 0
         self.sent_rounds = self.prompted_rounds = frozenset()
-        self.has_reported = True
+        self.has_reservation = False
         self.delivery.has_group_body = bool(
             progress and progress.has_body and held_count and not self.has_failed
         )

@@ -4,7 +4,7 @@ A frame is decided as late as possible, after its burst has been heard. Its gate
 the earlier the more members wait, so that scarce capacity goes to the frames that serve the most collars.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from itertools import chain
 from math import inf
@@ -21,7 +21,7 @@ from cuesta.reconciler.groups.coverage import MIN_COVERED_SUCCESS, Coverage, Gro
 from cuesta.reconciler.groups.demand import GroupDemand, Need
 from cuesta.reconciler.groups.frame_choice import choose_frame, predict_arrival, predict_gain_s
 from cuesta.reconciler.groups.member_transfer import MemberTransfer
-from cuesta.reconciler.groups.roster import GroupState, Member, Roster
+from cuesta.reconciler.groups.roster import CYCLE_S, GroupState, Member, Roster
 from cuesta.reconciler.links.windows import Window
 
 MIN_GAIN_S = 10.0  # A frame must be expected to save this much waiting.
@@ -32,6 +32,8 @@ MIN_REPEATED_MEMBER_COUNT = 12  # For so many members, the repetition of a first
 MAX_RESERVED_ROUND_COUNT = 4
 DECISION_LEAD_S = MIN_LEAD_TIME_S + 1.0  # The extra second lets a busy node be late.
 _MAX_BURST_AGE_S = 20.0
+_ANNOUNCED_ROUND_COUNT = 3
+_MAX_SILENCE_S = 2.2 * CYCLE_S
 _MIN_LARGE_BURST_COUNT = 4
 
 
@@ -81,7 +83,8 @@ class GroupSender:
         self.demand.apply_report(transfer, self._round_index)
         if not transfer.may_reserve or self.demand.prefers_unicast(transfer):
             return False
-        return self._reserve_next_window(transfer.collar, now) and not transfer.needs_unicast
+        transfer.has_reservation = self._reserve_next_window(transfer.collar, now)
+        return transfer.has_reservation and not transfer.needs_unicast
 
     def _reserve_next_window(self, collar: CollarState, now: float) -> bool:
         """Return whether a gateway is reserved for the first window after the uplink of `collar`."""
@@ -93,28 +96,52 @@ class GroupSender:
 
     def reserve_rounds(self, now: float) -> bool:
         """Reserve the rounds in which members will await a fragment. Return whether any member does."""
-        waiting: dict[tuple[int, int], list[CollarState]] = {}
-        idle_round = self._round_index + -self._round_index % ROUNDS_PER_CYCLE
         transfers = self.demand.list_transfers(now)
-        idle_collars = []
-        for transfer in transfers:
-            if not transfer.may_reserve or self.demand.prefers_unicast(transfer):
-                continue
-            is_polling = transfer.is_polling or self._round_index - 1 in transfer.sent_rounds
-            first_round = self._round_index if is_polling else idle_round
-            for offset in range(self.demand.count_missing_fragments(transfer)):
-                waiting.setdefault((first_round + offset, 0), []).append(transfer.collar)
-            if not (is_polling or transfer.sent_rounds):
-                idle_collars.append(transfer.collar)
-        if len(idle_collars) >= MIN_REPEATED_MEMBER_COUNT:
-            waiting[idle_round, 1] = idle_collars
+        waiting = self._list_waiting_collars(transfers)
         for key in self._reservations.keys() - waiting.keys():
             self._frames.cancel_frame(self._reservations.pop(key))
         for key, collars in waiting.items():
             round_count = min(len(collars) // MEMBERS_PER_RESERVED_ROUND, MAX_RESERVED_ROUND_COUNT)
             if key[0] < self._round_index + round_count:
                 self._reserve_window(key, collars, now)
+        self._announce_demand(transfers, now)
         return bool(transfers)
+
+    def _list_waiting_collars(
+        self, transfers: list[MemberTransfer]
+    ) -> dict[tuple[int, int], list[CollarState]]:
+        """Return them by round and window index."""
+        waiting = defaultdict(list)
+        idle_collars = []
+        for transfer in transfers:
+            if not transfer.may_reserve or self.demand.prefers_unicast(transfer):
+                continue
+            first_round = self._round_index if self._is_polling(transfer) else self._next_idle_round
+            for offset in range(self.demand.count_missing_fragments(transfer)):
+                waiting[first_round + offset, 0].append(transfer.collar)
+            if not (transfer.is_polling or transfer.sent_rounds):
+                idle_collars.append(transfer.collar)
+        if len(idle_collars) >= MIN_REPEATED_MEMBER_COUNT:
+            waiting[self._next_idle_round, 1] = idle_collars
+        return waiting
+
+    @property
+    def _next_idle_round(self) -> int:
+        return self._round_index + -self._round_index % ROUNDS_PER_CYCLE
+
+    def _is_polling(self, transfer: MemberTransfer) -> bool:
+        return transfer.is_polling or self._round_index - 1 in transfer.sent_rounds
+
+    def _announce_demand(self, transfers: list[MemberTransfer], now: float) -> None:
+        """Keep set-ups off the members' gateways in the minute before a burst that needs a downlink."""
+        is_near = self._next_idle_round < self._round_index + _ANNOUNCED_ROUND_COUNT
+        for transfer in transfers:
+            gateway = transfer.delivery.gateway
+            is_responsive = (
+                now - transfer.collar.uplink_at < _MAX_SILENCE_S and not transfer.delivery.condition
+            )
+            if gateway and is_responsive and (is_near or self._is_polling(transfer)):
+                gateway.fragment_needed_at = now
 
     def fill_window(self, now: float) -> None:
         """Decide the next window, and submit its frame."""
