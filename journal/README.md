@@ -49,6 +49,7 @@ each named after its symptom.
 ## Network servers
 
 - [Network server adapters](network-server-adapters.md)
+- [Several network servers in one deployment](networks.md)
 - [The clients of the enqueue path](http-clients.md)
 - [Does the simulated network server predict the real ones?](real-network-servers.md)
 

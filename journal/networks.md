@@ -1,0 +1,106 @@
+# Several network servers in one deployment
+
+## Problem
+
+One deployment had one dialect, region, API key and webhook token. Any server's token could report for any collar, equal
+gateway names merged their cells, a node that lost one server gave up all of its ranches, and per-ranch URLs overflowed their
+variable at about 3,300 ranches. No published figure for either server exceeds a few hundred uplinks a second, and three
+million collars send 10,000. The solution also had to cost nothing per uplink, while the ingress and the node were being cut
+to tens of microseconds.
+
+## Decisions
+
+### Qualified ids, not a table for each network
+
+The first plan was a gateway table, a lease process and a set of periodic tasks for each network. Every loop over gateways
+would have gained an outer loop, and every statement a column.
+
+Instead, the owner rewrites an event's gateway ids and queue address to `NETWORK:ID` once, and the client strips the prefix.
+Contacts, links, cells, leases, groups and events needed no change. The default network has no prefix, so the rows of 0.4.2 stay
+valid and its uplinks skip the rewrite. Three features then came almost free:
+
+- A shared gateway is a second name for one qualified id, so it has one account and one cell.
+- A request goes to the network in its queue address, so a collar is answered where it last reported, also after a takeover.
+- A retired group's session is deleted on the server that has it.
+
+Networks with equal settings share one `DeliverySettings`, which is the key of the window caches. With one object each, 200
+networks would have evicted a cache of 16 entries on every fragment.
+
+### Tokens
+
+An ingress has no database, and its own credential is the default webhook token.
+
+| Option | Why not |
+|---|---|
+| Derive each token from the default one | The default server could compute all others, and its rotation would replace them all. |
+| The ingress sends the network's id with each webhook | Whoever has the default token can connect as an ingress, and claim any id. |
+| The ingress sends the token's digest, and knows only the digest of that | Chosen. The owner looks the digest up, so a revocation needs no ingress to learn of it. |
+
+The API key is encrypted under the fleet key. That is the one secret that every node has, that no rotation changes, and without
+which no backup opens.
+
+### A move has two server models
+
+A reconciler predicts one server. For collars on two servers, I considered:
+
+| Option | Why not |
+|---|---|
+| Accept reports from the old server, and answer only on the new one | A release would not reach a collar that has not rejoined. |
+| One conservative profile for both | It can neither expire nor locate an item, so each fragment reserves SF12 on every neighbouring gateway, for days. |
+| Two reconcilers | Contacts, receipts, estimates and views all assume one. |
+| Switch the four parts that model the server for each event | Chosen. Deliveries, queues and collars stay shared, so a partial transfer continues. |
+
+Groups are retired at the move, and only collars on the new network join new ones. Keeping the old groups would need a session
+on both servers and a choice of gateway across networks.
+
+### A cut link moves no ranch
+
+With one network, a node that alone cannot reach the server still hands over its ranches. With several, that would move other
+networks' ranches, and probing every network would be a periodic visit to each. So a node probes a server only after a request
+has failed, and meanwhile passes its queue updates to a random peer. Group frames and counter reads are not relayed.
+
+### Releases under a rate limit
+
+The ranches of one application can have different owners, so a local priority queue is not enough. After a 429, each node now
+holds back its own ordinary pushes for 5 s, and a release retries for 4 s. The server's limiter is a token bucket, so the pause
+loses nothing while the burst exceeds five seconds' worth. At 30 pushes a minute beside a move of 60 collars, a release of 5
+needed 7 reports, and now needs at most 2.
+
+## Results
+
+`benchmarks/mixed_networks.py`: 20,000 collars on 48 ranches, one run of each column. No run had a violation or an unconfirmed
+collar. The faults stop `americas` for 120 s, and delay each request of `pacific` by 8 s for 100 s.
+
+| p99, s | Server and region | Alone | Together | With faults |
+|---|---|---|---|---|
+| `default` | The Things Stack, EU868 | 2,031 | 2,013 | 2,018 |
+| `americas` | ChirpStack, US915 | 4,988 | 5,183 | 5,096 |
+| `pacific` | The Things Stack, AS923-1 with dwell time | 2,915 | 2,950 | 2,972 |
+| `europe` | ChirpStack, EU868 | 2,980 | 3,039 | 3,045 |
+
+The largest difference is 3.9%. The parts have different ranches, so the rows do not compare servers or regions.
+
+`test_real_move.py` moved 12 collars from The Things Stack 3.36.2 to ChirpStack 4.20.2 in mid-transfer. Six got one fence partly
+from each server, six got it from the old one, and all confirmed the next fence on the new one. The links were perfect, the
+collars joined over the air, and none was in a group.
+
+Two networks sent SF12 fragments through one gateway: 58 s of airtime undeclared, and 25 s of the 36 allowed when declared.
+
+## What failed
+
+- The first test of the shared gateway passed for the wrong reason: it sent its uplinks within milliseconds, so the gateway's
+  schedule refused the frames, and not its duty cycle. Only the undeclared control showed that.
+- ChirpStack answers UNAUTHENTICATED both for a wrong key and for an unknown device, so a read of a device cannot test a key.
+  `ListAdrAlgorithms` needs no right.
+- I expected ChirpStack to fall back to RX2 under the dwell time. The model, which follows its source, discards an item that
+  exceeds RX1's 11 bytes, and no collar at SF10 got a fence. The settings now require `rx_window = 2`.
+- Counting the collars outside their region on request scanned the ranch for every view of it. It is now a set.
+- A new webhook token first replaced the network's clients, and failed their requests in flight.
+
+## Not solved
+
+- In US915 the nodes still assume 21 dBm, unless the operator says more. The simulator has the same value, and raising it there
+  would only improve the figures.
+- AU915 is modelled with its uplink dwell time. The nodes answer SF11 and SF12, but choose no group rate for them.
+- A shared gateway's records are not read, because each server has only a part of them. Its assumed airtime stays charged.
+- The simulator cannot move a ranch.
