@@ -234,6 +234,11 @@ class NetworkSettings(_Table, frozen=True):
     network_server: NetworkServerSettings = field(default_factory=NetworkServerSettings)
 
 
+class NetworkMoveSettings(_Table, frozen=True):
+    at_s: ClockOffset  # A negative time lies in the warm-up.
+    spread_s: Seconds = 1800.0
+
+
 class BackendSettings(_Table, frozen=True):
     node_count: Annotated[int, Meta(ge=1, le=16)] = 3
     database_node_count: Literal[1, 3] = 1
@@ -297,6 +302,7 @@ class Scenario(_Table, frozen=True):
     collar: CollarSettings = field(default_factory=CollarSettings)
     network_server: NetworkServerSettings = field(default_factory=NetworkServerSettings)
     networks: Annotated[tuple[NetworkSettings, ...], Meta(max_length=31)] = ()
+    network_move: NetworkMoveSettings | None = None
     backend: BackendSettings = field(default_factory=BackendSettings)
     edits: tuple[EditWave, ...] = ()
     operations: OperationSettings = field(default_factory=OperationSettings)
@@ -307,6 +313,8 @@ class Scenario(_Table, frozen=True):
             raise ValueError(
                 f'the ids of networks must differ from each other and from "{DEFAULT_NETWORK_ID}"'
             )
+        if move := self.network_move:
+            self._check_time("the end of network_move", move.at_s + move.spread_s)
         lead_s = self.fleet.regrouping_lead_s
         for key in ("split_herds", "regrouped_fraction"):
             if getattr(self.fleet, key) and self.warmup_s < lead_s:

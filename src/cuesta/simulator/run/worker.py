@@ -7,20 +7,24 @@ The coordinator calls `start_queue_api`, `start_gateway_broker`, `register_ranch
 import asyncio
 import contextlib
 import gc
+from collections.abc import Callable, Coroutine
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from msgspec import Struct, structs
 
 from cuesta.checker.history import Segment
 from cuesta.cluster.tasks import run_concurrently
 from cuesta.domain.network_ids import DEFAULT_NETWORK_ID
+from cuesta.schema.networks import NetworkRequest
 from cuesta.simulator.run.access import SINGLE_ATTEMPT, BackendAccess
 from cuesta.simulator.run.cell_runner import CellRunner
-from cuesta.simulator.run.clock import CellLimiter
+from cuesta.simulator.run.clock import CellClock, CellLimiter
 from cuesta.simulator.run.deployment import build_network_request
 from cuesta.simulator.run.farmer import register_ranch
 from cuesta.simulator.run.gateway_broker import serve_gateway_broker
+from cuesta.simulator.run.network_move import MovingSender, declare_shared_gateways
 from cuesta.simulator.run.options import RealServer
 from cuesta.simulator.run.queue_api import serve_queue_api
 from cuesta.simulator.run.readers import poll_status, read_back_animals, read_back_ranch, wait_for_contacts
@@ -29,11 +33,11 @@ from cuesta.simulator.run.replay import Replayer
 from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.run.timers import serve_timers
 from cuesta.simulator.run.webhooks import WebhookSender
-from cuesta.simulator.scenario import Scenario
+from cuesta.simulator.scenario import NetworkMoveSettings, Scenario
 from cuesta.simulator.world.cell import Cell, RadioCell
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.edit_plan import PlannedEdit
-from cuesta.simulator.world.layout import CellLayout
+from cuesta.simulator.world.layout import CellLayout, RanchLayout
 from cuesta.simulator.world.messages import GatewayStatistics, MulticastRequest, QueueRequest, QueueResponse
 from cuesta.simulator.world.results import CellResult
 
@@ -109,9 +113,7 @@ class Worker:
         queue_limit = self._plan.scenario.backend.ranch_queue_limit
         async with access.create_client() as client:
             if network_id := self._plan.stored_network_id:
-                request = build_network_request(
-                    self._plan.scenario, self._queue_url, self._plan.queue_api_key, self._broker_url
-                )
+                request = self._build_network_request()
                 self._webhook_token = (await client.networks.put_network(network_id, request)).webhook_token
             for ranch in self._ranches:
                 created = await register_ranch(
@@ -125,6 +127,9 @@ class Worker:
         sender = WebhookSender(access.webhook_url, self._select_token(access), plan.scenario.network_server)
         self._resources.push_async_callback(sender.aclose)
         client = await self._resources.enter_async_context(access.create_client(SINGLE_ATTEMPT))
+        move_ranch = None
+        if move := plan.scenario.network_move:
+            sender, move_ranch = await self._prepare_move(access, sender, move)
         for layout in plan.layouts:
             edits = [edit for edit in plan.edits if edit.cell_index == layout.index]
             cell = await self._create_cell(layout, edits, access.fleet_key, epoch)
@@ -134,6 +139,9 @@ class Worker:
                     server = await serve_timers(clock.get_timer_address(ranch.ranch_id), runner.clock, epoch)
                     self._resources.callback(server.close)
             runner.start_farmers(client, plan.scenario, edits, epoch)
+            if move_ranch:
+                for ranch in layout.ranches:
+                    runner.clock.start_task(move_ranch(runner.clock, ranch))
             self._runners.append(runner)
             self._runners_by_dev_eui |= dict.fromkeys(runner.ranch_ids, runner)
             self._runners_by_gateway_id |= dict.fromkeys(runner.list_gateway_ids(), runner)
@@ -205,6 +213,23 @@ class Worker:
         for runner in self._runners:
             runner.record_radio_logs()
         return WorkerResult(results, self._recorder.close())
+
+    def _build_network_request(self) -> NetworkRequest:
+        plan = self._plan
+        return build_network_request(plan.scenario, self._queue_url, plan.queue_api_key, self._broker_url)
+
+    async def _prepare_move(
+        self, access: BackendAccess, previous_sender: WebhookSender, move: NetworkMoveSettings
+    ) -> tuple[WebhookSender, Callable[[CellClock, RanchLayout], Coroutine[Any, Any, None]]]:
+        """Create the second network. Return the sender for both, and the function that moves a ranch."""
+        client = await self._resources.enter_async_context(access.create_client())
+        network_id = f"new-{self._ranches[0].ranch_id}"
+        previous_id = self._plan.stored_network_id or DEFAULT_NETWORK_ID
+        request = declare_shared_gateways(self._build_network_request(), previous_id, self._ranches)
+        self._webhook_token = (await client.networks.put_network(network_id, request)).webhook_token
+        sender = MovingSender(previous_sender, self._select_token(access), self._plan.scenario)
+        self._resources.push_async_callback(sender.aclose)
+        return sender, partial(sender.move_ranch, client, network_id=network_id, move=move)
 
     def _select_token(self, access: BackendAccess) -> BackendAccess:
         return structs.replace(access, webhook_token=self._webhook_token or access.webhook_token)

@@ -77,8 +77,8 @@ def _adapt_scenario(scenario: Scenario) -> Scenario:
     """Make the scenario describe the real network, because the backend is configured from it."""
     if any(fault.target == "network_server" for fault in scenario.faults):
         raise ScenarioError('fault target "network_server" is not available with a real server')
-    if scenario.networks:
-        raise ScenarioError("[[networks]] is not available with a real server")
+    if scenario.networks or scenario.network_move:
+        raise ScenarioError("[[networks]] and [network_move] are not available with a real server")
     settings = scenario.network_server
     is_enforced = settings.enforce_duty_cycle and settings.dialect == "tts"
     return replace(
