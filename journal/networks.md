@@ -21,7 +21,7 @@ valid and its uplinks skip the rewrite. Three features then came almost free:
 
 - A shared gateway is a second name for one qualified id, so it has one account and one cell.
 - A request goes to the network in its queue address, so a collar is answered where it last reported, also after a takeover.
-- A retired group's session is deleted on the server that has it.
+- A group frame goes to the network in its gateway's id.
 
 Networks with equal settings share one `DeliverySettings`, which is the key of the window caches. With one object each, 200
 networks would have evicted a cache of 16 entries on every fragment.
@@ -50,8 +50,14 @@ A reconciler predicts one server. For collars on two servers, I considered:
 | Two reconcilers | Contacts, receipts, estimates and views all assume one. |
 | Switch the four parts that model the server for each event | Chosen. Deliveries, queues and collars stay shared, so a partial transfer continues. |
 
-Groups are retired at the move, and only collars on the new network join new ones. Keeping the old groups would need a session
-on both servers and a choice of gateway across networks.
+At first a move retired the groups. The simulator's `[network_move]` showed the cost: their members stay in bursts, where
+unicast is slow. So groups now continue, with a session on each server. The first uplink from the new server starts the creation of
+its sessions. These are single runs of `tests/system/scenarios/network_move.toml`, with 160 collars:
+
+| p99 | No move | Groups retired | Groups continue |
+|---|---|---|---|
+| The Things Stack | 9.0 min | 57 min | 6.0 min |
+| ChirpStack | 9.0 min | 87 min | 9.5 min |
 
 ### A cut link moves no ranch
 
@@ -103,4 +109,4 @@ Two networks sent SF12 fragments through one gateway: 58 s of airtime undeclared
   would only improve the figures.
 - AU915 is modelled with its uplink dwell time. The nodes answer SF11 and SF12, but choose no group rate for them.
 - A shared gateway's records are not read, because each server has only a part of them. Its assumed airtime stays charged.
-- The simulator cannot move a ranch.
+- In a simulated move, one server stands for both networks. Groups have not moved between real servers.

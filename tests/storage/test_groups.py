@@ -14,7 +14,6 @@ from cuesta.storage.delivery.multicast_groups import (
     save_regrouping,
     save_session_periods,
 )
-from cuesta.storage.ranches.ranch_records import put_ranch
 from tests.support.simulated_group import SCHEDULE
 from tests.support.storage import COW_1, COW_2, FLEET_KEY, START
 
@@ -85,14 +84,3 @@ async def test_restore_retires_the_groups_of_the_backup_but_not_later_ones(ranch
     await save_change(ranch, new=[SECOND])
     assert [record.is_retired for record in await load_records(ranch)] == [True, False]
     assert await lease_index(ranch) is None
-
-
-async def test_a_move_retires_the_groups_and_drops_a_late_one_of_the_previous_network(ranch):
-    await save_change(ranch, new=[FIRST])
-    async with ranch.database.write() as connection:
-        await connection.execute("INSERT INTO networks (network_id) VALUES ('north') ON CONFLICT DO NOTHING")
-    await put_ranch(ranch.database, ranch.id, None, network_id="north")
-    await save_change(ranch, new=[SECOND])
-    assert [record.is_retired for record in await load_records(ranch)] == [True]
-    await save_change(ranch, new=[structs.replace(SECOND, queue_address="north:app/device")])
-    assert [record.is_retired for record in await load_records(ranch)] == [True, False]

@@ -87,6 +87,18 @@ async def test_statistics_free_the_airtime_that_is_assumed_for_the_devices_of_an
     assert_success(await run_scenario("shared_duty_cycle", tmp_path, overrides))
 
 
+@pytest.mark.parametrize(
+    "server_overrides",
+    [[], [*CHIRPSTACK, "network_server.enforce_duty_cycle=false", "network_server.rx_window=2"]],
+    ids=["tts", "chirpstack"],
+)
+async def test_groups_continue_a_rollout_while_their_ranch_changes_network(tmp_path, server_overrides):
+    report = await run_scenario("network_move", tmp_path, server_overrides)
+    assert_success(report)
+    assert report.groups.assignment_count > 0.6 * report.assignment_count
+    assert report.latency_s.p99 < 1200  # It exceeds 3,400 s if the move ends the groups.
+
+
 async def test_one_dawn_has_both_dialects_and_three_regions_while_servers_fail(tmp_path):
     overrides = [
         "fleet.ranch_count=4",

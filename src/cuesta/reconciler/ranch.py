@@ -94,6 +94,7 @@ class RanchReconciler:
         )
         # During a move, the latest uplinks of these collars came through the ranch's new network.
         self.moved_dev_euis: set[str] = set()
+        self._move_queue_addresses: dict[bool, str] = {}  # The key is `is_previous`.
         self.group_frames = GroupFrames(settings, gateways, self.downlinks)
         self._dispatcher = Dispatcher(self._server, gateways, self.downlinks)
         self.groups = GroupCoordinator(
@@ -104,7 +105,7 @@ class RanchReconciler:
         )
         self.servers = (self._server, self.previous_server) if self.previous_server else (self._server,)
         self._select_server(self._server)
-        if previous_settings:
+        if previous_settings and previous_settings.region != settings.region:
             self.groups.restrict_members(self.moved_dev_euis)
         self._encoding = settings.encoding
         self.wrong_region_dev_euis: set[str] = set()
@@ -208,11 +209,18 @@ class RanchReconciler:
         """`is_previous` says that `event` is from the network that the ranch is leaving."""
         if isinstance(event, Uplink):
             (self.moved_dev_euis.discard if is_previous else self.moved_dev_euis.add)(event.dev_eui)
+            if is_previous not in self._move_queue_addresses:
+                self.groups.request_session_checks(now)
+            self._move_queue_addresses[is_previous] = event.queue_address
         self._select_server(self.previous_server if is_previous and self.previous_server else self._server)
         try:
             return self.handle_event(event, now, is_overloaded)
         finally:
             self._select_server(self._server)
+
+    def list_queue_addresses(self) -> list[str]:
+        """Return a recent queue address from each network that has one, for the sessions of groups."""
+        return [*self._move_queue_addresses.values()] or [self.groups.queue_address]
 
     def _select_server(self, server: ServerModel) -> None:
         self._dispatcher.select_server(server)

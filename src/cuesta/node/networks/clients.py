@@ -3,6 +3,8 @@
 A request goes to the network that its queue address names, so a collar is answered where it last reported.
 """
 
+from collections.abc import Awaitable, Callable
+
 from msgspec import structs
 
 from cuesta.domain.network_ids import DEFAULT_NETWORK_ID, split_qualified_id
@@ -73,31 +75,56 @@ class NetworkClients:
         return self._get_clients(network_id).multicast.get_unsupported_reason(ranch_id)
 
     async def ensure_session(self, ranch_id: str, session: MulticastSession) -> None:
-        clients, session = self._locate_session(session)
-        await clients.multicast.ensure_session(ranch_id, session)
+        await self._update_sessions(MulticastClient.ensure_session, ranch_id, session)
 
     async def delete_session(self, ranch_id: str, session: MulticastSession) -> None:
-        if split_qualified_id(session.queue_address)[0] in self._networks.by_id:
-            clients, session = self._locate_session(session)
-            await clients.multicast.delete_session(ranch_id, session)
+        await self._update_sessions(MulticastClient.delete_session, ranch_id, session)
 
     async def send_frame(self, ranch_id: str, frame: MulticastFrame) -> None:
-        clients, session = self._locate_session(frame.session)
-        gateway_ids = tuple(filter(None, map(clients.network.find_local_gateway_id, frame.gateway_ids)))
-        if not gateway_ids:
-            raise NetworkServerError(
-                f"none of {frame.gateway_ids} is on network {clients.network.network_id}"
-            )
-        frame = structs.replace(frame, session=session, gateway_ids=gateway_ids)
-        await clients.multicast.send_frame(ranch_id, frame)
+        for clients, session in self._locate_sessions(ranch_id, frame.session):
+            if local_ids := tuple(
+                filter(None, map(clients.network.find_local_gateway_id, frame.gateway_ids))
+            ):
+                frame = structs.replace(frame, session=session, gateway_ids=local_ids)
+                return await clients.multicast.send_frame(ranch_id, frame)
+        raise NetworkServerError(f"none of {frame.gateway_ids} is on a network of ranch {ranch_id!r}")
 
     async def aclose(self) -> None:
         while self._clients:
             await self._clients.popitem()[1].aclose()
 
-    def _locate_session(self, session: MulticastSession) -> tuple[_Clients, MulticastSession]:
-        network_id, address = split_qualified_id(session.queue_address)
-        return self._get_clients(network_id), structs.replace(session, queue_address=address)
+    async def _update_sessions(
+        self,
+        update: Callable[[MulticastClient, str, MulticastSession], Awaitable[None]],
+        ranch_id: str,
+        session: MulticastSession,
+    ) -> None:
+        """Raise only if all networks fail, so that an outage of one does not stop groups on the other."""
+        sessions = self._locate_sessions(ranch_id, session)
+        errors = []
+        for clients, local_session in sessions:
+            try:
+                await update(clients.multicast, ranch_id, local_session)
+            except NetworkServerError as error:
+                errors.append(error)
+        if len(errors) == len(sessions):
+            raise (
+                errors[0]
+                if errors
+                else NetworkServerError(f"ranch {ranch_id!r} has no uplink since its move")
+            )
+
+    def _locate_sessions(
+        self, ranch_id: str, session: MulticastSession
+    ) -> list[tuple[_Clients, MulticastSession]]:
+        """Return the session on each of the ranch's networks. A group outlives a move of its ranch."""
+        queue_addresses = [*self._networks.list_queue_addresses(ranch_id), session.queue_address]
+        addresses = dict(map(split_qualified_id, filter(None, queue_addresses)))
+        return [
+            (self._get_clients(network_id), structs.replace(session, queue_address=addresses[network_id]))
+            for network_id in self._networks.list_ranch_network_ids(ranch_id)
+            if network_id in addresses
+        ]
 
     def _get_clients(self, network_id: str) -> _Clients:
         clients = self._clients.get(network_id)

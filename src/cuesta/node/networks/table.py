@@ -27,7 +27,9 @@ class NetworkTable:
         self.source_list = SourceList()
         self.by_id = {DEFAULT_NETWORK_ID: default}
         self._by_source = {"": default}  # The key is `Webhook.source`.
-        self.ranch_network_ids: dict[str, str] = {}
+        # The value is the ranch's network and, during a move, its previous one.
+        self.ranch_network_ids: dict[str, tuple[str, str | None]] = {}
+        self.list_queue_addresses: Callable[[str], list[str]] = lambda _ranch_id: []
         self.shared_gateway_ids: set[str] = set()
         # Each is called after a load, with the ids of the networks that have changed or were deleted.
         self.listeners: list[Callable[[set[str]], None]] = []
@@ -39,7 +41,10 @@ class NetworkTable:
         )
 
     def get_ranch_network(self, ranch_id: str) -> Network:
-        return self.by_id.get(self.ranch_network_ids.get(ranch_id, DEFAULT_NETWORK_ID), self._default)
+        return self.by_id.get(self.list_ranch_network_ids(ranch_id)[0], self._default)
+
+    def list_ranch_network_ids(self, ranch_id: str) -> list[str]:
+        return list(filter(None, self.ranch_network_ids.get(ranch_id, [DEFAULT_NETWORK_ID])))
 
     def get_source_network(self, source: str) -> Network:
         if network := self._by_source.get(source):

@@ -148,6 +148,7 @@ class Ranches:
     ) -> None:
         self.networks = networks or NetworkTable(build_default_network(settings), settings.fleet_key)
         self.networks.listeners.append(self._handle_network_changes)
+        self.networks.list_queue_addresses = self._list_queue_addresses
         self.is_store_available = True
         # If this is true, a silent peer can be advancing the watermarks while this node cannot write.
         self.may_be_isolated = False
@@ -356,6 +357,10 @@ class Ranches:
         owned = self.list_owned()
         self.owned_counts = len(owned), sum(ranch.reconciler.collar_count for ranch in owned)
 
+    def _list_queue_addresses(self, ranch_id: str) -> list[str]:
+        ranch = self._ranches.get(ranch_id)
+        return ranch.reconciler.list_queue_addresses() if ranch else []
+
     def _handle_network_changes(self, network_ids: set[str]) -> None:
         networks = self.networks.by_id
         self.gateway_table.update_settings(
@@ -480,7 +485,7 @@ class Ranches:
             ranch.reconciler.downlinks.cancel_unwritten()
             ranch.network = self.networks.by_id[changes.network_id]
             ranch.previous_network = self.networks.by_id.get(changes.previous_network_id or "")
-            self.networks.ranch_network_ids[ranch.ranch_id] = changes.network_id
+            self.networks.ranch_network_ids[ranch.ranch_id] = ranch.network_ids
             ranch.reconciler = self._create_reconciler(ranch.ranch_id, ranch.network, ranch.previous_network)
             ranch.unapplied_records = {}
             if ranch.is_active:

@@ -81,9 +81,19 @@ class GroupCoordinator:
         if ranch_groups.records:
             self._request_maintenance(0.0)
 
+    @property
+    def queue_address(self) -> str:
+        return self._formation.queue_address
+
     def restrict_members(self, dev_euis: Container[str]) -> None:
-        """Only these collars use the network that has the groups' sessions. The caller may change them."""
+        """Only these collars are in the region of the groups' channels. The caller may change them."""
         self._formation.network_dev_euis = dev_euis
+
+    def request_session_checks(self, now: float) -> None:
+        """Call when another network starts to serve the ranch, because its server has no sessions yet."""
+        for state in self.roster.groups.values():
+            state.sessions.is_verified = False
+            self._request_maintenance(now)
 
     def update_collar(self, dev_eui: str) -> None:
         delivery = self._backlog.by_collar.get(dev_eui)

@@ -7,7 +7,6 @@ from collections.abc import Collection
 
 from asyncpg import Record
 
-from cuesta.domain.network_ids import split_qualified_id
 from cuesta.protocol.group_records import GroupRecord, RanchGroups, Regrouping, SenderLease
 from cuesta.protocol.v3.membership import Membership, decode_membership, encode_membership
 from cuesta.storage.connection.database import Connection, Database
@@ -38,11 +37,6 @@ async def save_regrouping(database: Database, ranch_id: str, regrouping: Regroup
         )
         if {row[0]: row[1] for row in rows} != regrouping.expected_member_counts:
             return
-        network_id = await ranch.connection.fetchval(
-            "SELECT network_id FROM ranches WHERE ranch_id = $1", ranch_id
-        )
-        if any(split_qualified_id(each.queue_address)[0] != network_id for each in regrouping.new_records):
-            return  # The ranch has just moved.
         await ranch.connection.execute(
             "UPDATE collar_groups SET is_retired = true WHERE address = ANY ($1)",
             regrouping.retired_addresses,

@@ -23,8 +23,6 @@ async def move_ranch(connection: Connection, ranch_id: str, network_id: str | No
                 "move_in_progress",
             )
         previous_id = current_id if has_collars else None
-        # Their sessions are on the previous server.
-        await connection.execute("UPDATE collar_groups SET is_retired = true WHERE ranch_id = $1", ranch_id)
     elif not (ends_move and previous_id):
         return
     await connection.execute(
