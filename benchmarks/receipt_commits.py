@@ -1,4 +1,4 @@
-"""Compares the CPU time of committing receipts with and without the owner's loaded assignments.
+"""Measures the CPU time of receipts, with and without the owner's assignments, and of the events after them.
 
 Usage, in the repository root: python -m benchmarks.receipt_commits
 """
@@ -13,10 +13,12 @@ from pathlib import Path
 from benchmarks.load.store_costs import measure_cpu_times
 from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.storage.connection.database import Database
+from cuesta.storage.cooperative.event_stream import number_events
 from cuesta.storage.delivery.claims import LoadedAssignment, record_claims, record_loaded_claims
 from cuesta.storage.delivery.rollouts import check_rollouts, poll_check_times
 from cuesta.storage.maintenance.upgrade import migrate
-from tests.support.storage import FENCE_A, FENCE_B, FLEET_KEY, START, RanchDriver, build_claim
+from cuesta.storage.ranches.event_log import NewEvent, append_events
+from tests.support.storage import COW_1, FENCE_A, FENCE_B, FLEET_KEY, START, RanchDriver, build_claim
 
 RANCH_COUNT = 60
 HERD_SIZE = 100
@@ -61,6 +63,14 @@ async def run_benchmark(database, measure_cost):
     with measure_cost("poll, per open rollout", 100 * RANCH_COUNT):
         for _ in range(100):
             await poll_check_times(database, {ranch.id: START for ranch in ranches})
+    with measure_cost("append, per event", RANCH_COUNT * 4 * HERD_SIZE):
+        for ranch in ranches * 4:
+            async with database.write(reuses_plans=True) as connection:
+                await append_events(
+                    connection, [NewEvent(ranch.id, "collar_overdue", START, COW_1)] * HERD_SIZE
+                )
+    with measure_cost("number, per event", RANCH_COUNT * 4 * HERD_SIZE):
+        await number_events(database)
 
 
 async def main():

@@ -9,7 +9,8 @@ import pytest
 from cuesta.node.commits.contact_writes import ContactWrites
 from cuesta.node.commits.first_contacts import FirstContacts
 from cuesta.node.commits.receipts import Receipts
-from cuesta.protocol.records import StorageLoss
+from cuesta.node.runtime.batching import MAX_QUEUE_LENGTH
+from cuesta.protocol.records import ClaimResult, StorageLoss
 from cuesta.protocol.report import Containment
 from cuesta.reconciler.ranch import Commands
 from cuesta.service.runtime.tasks import BackgroundTasks
@@ -70,6 +71,18 @@ async def test_locked_ranch_delays_only_its_own_receipts_losses_and_escapes(
     for driver, dev_eui in [(ranch, COW_1), (south, SPARE)]:
         assert (await driver.get_collar(dev_eui)).confirmed_version == 1
         assert (await driver.list_events()).count(("animal_outside", dev_eui, None)) == 1
+
+
+async def test_reads_after_lost_uplinks_leave_room_for_a_receipt(database, ranch):
+    await ranch.save("cows", FENCE_A)
+    claim, loaded = await ranch.build_claim(COW_1), await load_ranch(ranch, COW_1, has_assignment=True)
+    loaded.reconciler.resolve_possible_return = lambda *_: None
+    receipts = Receipts(database, FLEET_KEY, BackgroundTasks(), MagicMock(), batch_interval_s=0)
+    read_commands = Commands([], None, possible_return=(COW_1, 0))
+    reads = [receipts.start_commits(loaded, read_commands)[0] for _ in range(MAX_QUEUE_LENGTH + 1)]
+    [commit] = receipts.start_commits(loaded, Commands([claim], None))
+    assert (await asyncio.gather(*reads)).count(None) == 1
+    assert await commit is ClaimResult.RECORDED
 
 
 async def test_locked_ranch_delays_only_its_own_contacts(database, ranch, south):

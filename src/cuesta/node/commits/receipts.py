@@ -11,7 +11,7 @@ from msgspec import structs
 from cuesta.node.commits.contact_writes import ContactWrites
 from cuesta.node.observability.metrics import Metrics
 from cuesta.node.ranches.registry import LoadedRanch
-from cuesta.node.runtime.batching import Batcher
+from cuesta.node.runtime.batching import MAX_QUEUE_LENGTH, Batcher
 from cuesta.node.runtime.ranch_batching import BATCH_LOCK_TIMEOUT_S, RanchBatcher
 from cuesta.protocol.records import ClaimResult, Contact, KeyChange, ReceiptClaim, Rejection, StorageLoss
 from cuesta.reconciler.ranch import Commands
@@ -101,7 +101,9 @@ class Receipts:
         if ranch.revision is None or not (found := ranch.reconciler.find_assignment(claim)):
             return self._submit_unverified_claim(ranch, claim)
         loaded = LoadedAssignment(ranch.ranch_id, ranch.revision, *found)
-        return self._frequent_items.submit(_get_claim_key(claim), _LoadedClaim(ranch, claim, loaded))
+        # After an overload most uplinks follow a lost one. Their reads must leave room for the receipts.
+        item = _LoadedClaim(ranch, claim, loaded)
+        return self._frequent_items.submit(_get_claim_key(claim), item, 2 * MAX_QUEUE_LENGTH)
 
     def _submit_unverified_claim(self, ranch: LoadedRanch, claim: ReceiptClaim) -> asyncio.Future[Any]:
         return self._claims.submit(ranch.ranch_id, _get_claim_key(claim), (ranch, claim))

@@ -42,15 +42,17 @@ class Batcher(Generic[Item, Result]):
         self._queue: dict[Hashable, tuple[Item, asyncio.Future[Result | None]]] = {}
         self._next_start_time = 0.0
 
-    def submit(self, key: Hashable, item: Item) -> asyncio.Future[Result | None]:
-        """Return the future result: None if the queue is full or the batch fails.
+    def submit(
+        self, key: Hashable, item: Item, max_queue_length: int = MAX_QUEUE_LENGTH
+    ) -> asyncio.Future[Result | None]:
+        """Return the future result: None if the queue has `max_queue_length` items or the batch fails.
 
         Callers with equal keys share one future until it is done, so they must not cancel it.
         """
         if entry := self._queue.get(key):
             return entry[1]
         future: asyncio.Future[Result | None] = asyncio.Future()
-        if len(self._queue) >= MAX_QUEUE_LENGTH:
+        if len(self._queue) >= max_queue_length:
             future.set_result(None)
             return future
         if not self._queue:
