@@ -19,6 +19,7 @@ from cuesta.bench import plan
 from cuesta.bench.backlog import Backlog
 from cuesta.bench.consoles import Consoles
 from cuesta.bench.farmers import Farmers
+from cuesta.bench.first_reads import FirstReads
 from cuesta.bench.fleet import Device, Fleet
 from cuesta.bench.http_pool import HttpPool
 from cuesta.bench.network_server import NetworkServer
@@ -77,6 +78,7 @@ class Generator:
         self._cleanup = contextlib.AsyncExitStack()
         self._next_api_call_s = 0.0  # On the fleet's clock.
         self._queue_delay_s = 0.0
+        self._first_reads = FirstReads()
 
     async def get_pid(self) -> int:
         return os.getpid()
@@ -147,12 +149,17 @@ class Generator:
         for _ in range(FIRST_REPORT_ATTEMPTS):
             uplinks = []
             for device in devices:
+                if not device.frame_counter:
+                    self._first_reads.expect_read(device.collar.dev_eui)
                 uplinks.append(self._send_uplink(device, time.monotonic()))
                 device.open_window = None
-                while self._pool.unanswered_count > self._share * WARM_UP_CONCURRENCY:  # noqa: ASYNC110
+                while self._count_unfinished_uplinks() > self._share * WARM_UP_CONCURRENCY:  # noqa: ASYNC110
                     await asyncio.sleep(TICK_S)
             await self._wait_for_responses()
             devices = [uplink.device for uplink in uplinks if not uplink.is_answered]
+
+    def _count_unfinished_uplinks(self) -> int:
+        return max(self._pool.unanswered_count, self._first_reads.count_expected_reads())
 
     async def collect_backlog(self, duration_s: int) -> None:
         """Let the collars report for `duration_s` of the fleet's time, and keep the webhooks."""
@@ -272,6 +279,7 @@ class Generator:
         if device is None:
             return QueueResponse(404)
         if request.reads_counter:
+            self._first_reads.record_read(request.dev_eui)
             return QueueResponse(200, downlink_counter=device.downlink_counter)
         response = self._server.update_queue(device, request)
         self._result.queue_request_count += 1
