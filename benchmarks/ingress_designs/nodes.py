@@ -9,6 +9,7 @@ import uvicorn
 import uvloop
 
 from cuesta.integrations.tts.webhook import parse_webhook
+from cuesta.node.http.websocket import CHANNEL_KEY, CallbackProtocol
 from cuesta.node.inbound import InboundConnections
 from cuesta.node.webhooks.admission import Admission
 from cuesta.service import overload
@@ -68,7 +69,8 @@ async def serve_connections(port):
     async def accept_connection(scope, receive, send):
         await receive()
         await send({"type": "websocket.accept"})
-        await connections.serve_connection(False, receive, send)
+        with connections.serve_connection(False, scope["state"][CHANNEL_KEY]):
+            await receive()
 
     async def send_heartbeat():
         connections.send_status([], {})
@@ -77,7 +79,7 @@ async def serve_connections(port):
     config = configure_server(
         accept_connection,
         port=port,
-        ws="websockets-sansio",
+        ws=CallbackProtocol,
         ssl_certfile="member.crt",
         ssl_keyfile="member.key",
     )

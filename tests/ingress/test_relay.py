@@ -40,17 +40,19 @@ class FakeNode:
         return NodeStatus(self.address, True, 0, 0, False, 0, self.unheard_addresses)
 
     async def serve_connection(self, connection):
+        def send_response(data):
+            if not self.is_cut_off:
+                self.responses.append(messages.decode_response(data))
+                connection._handle_response(data)
+
         queue = asyncio.Queue()
         connection._websocket = SimpleNamespace(
-            is_open=True, send_message=lambda data: self.is_cut_off or queue.put_nowait({"bytes": data})
+            is_open=True, send_message=lambda data: self.is_cut_off or queue.put_nowait(data)
         )
-
-        async def send_response(message):
-            if not self.is_cut_off:
-                self.responses.append(messages.decode_response(message["bytes"]))
-                connection._handle_response(message["bytes"])
-
-        await self.inbound.serve_connection(False, queue.get, send_response)
+        channel = SimpleNamespace(is_writable=True, send_message=send_response)
+        with self.inbound.serve_connection(False, channel):
+            while True:
+                channel.handle_message(await queue.get())
 
     def list_takeovers(self):
         return [ranch_id for request in self.requests for ranch_id in request.takeover_ages_s]

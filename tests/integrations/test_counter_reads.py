@@ -8,7 +8,7 @@ from types import SimpleNamespace
 from cuesta.cluster.tasks import wait_until
 from cuesta.lorawan.server_records import DownlinkCounters
 from cuesta.node.delivery.network_server import NetworkServer
-from cuesta.node.gateways.counter_queue import MAX_BATCH_SIZE, MAX_QUEUE_LENGTH, CounterQueue
+from cuesta.node.gateways.counter_queue import MAX_BATCH_SIZE, CounterQueue
 from cuesta.node.gateways.counter_reads import CounterReads
 from cuesta.node.networks.table import NetworkTable
 from cuesta.node.observability.metrics import Metrics
@@ -49,16 +49,18 @@ async def test_ranches_of_one_server_share_one_batch_in_flight(chirpstack):
     assert read_dev_euis == dev_euis
 
 
-async def test_reads_beyond_the_queue_and_those_without_a_result_fail():
-    async def fetch_first(dev_euis):
+async def test_reads_without_a_result_fail_and_late_ones_are_not_sent(monkeypatch):
+    batches = []
+
+    async def fetch_first_slowly(dev_euis):
+        batches.append(dev_euis)
+        await asyncio.sleep(1.1)
         return [DownlinkCounters(0, 0)]
 
-    dev_euis = [f"{index:016X}" for index in range(MAX_QUEUE_LENGTH + 10)]
+    monkeypatch.setattr("cuesta.node.gateways.counter_queue.MAX_WAIT_S", 1.0)
+    dev_euis = [f"{index:016X}" for index in range(3 * MAX_BATCH_SIZE)]
     results = []
-    queue = CounterQueue(fetch_first, BackgroundTasks())
+    queue = CounterQueue(fetch_first_slowly, BackgroundTasks())
     await queue.read_counters(dev_euis, lambda *result: results.append(result))
-    assert sorted(dev_eui for dev_eui, _ in results) == dev_euis
-    assert results[:12] == [(each, None) for each in dev_euis[-10:]] + [
-        (dev_euis[0], DownlinkCounters(0, 0)),
-        (dev_euis[1], None),
-    ]
+    assert batches == [dev_euis[:MAX_BATCH_SIZE]]
+    assert results == [(dev_euis[0], DownlinkCounters(0, 0)), *((each, None) for each in dev_euis[1:])]

@@ -22,7 +22,7 @@ from cuesta.node.node import PEER_PATH
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.ranches import RanchRequest
-from cuesta.service.connections.messages import INGRESS_PATH
+from cuesta.service.connections.messages import INGRESS_PATH, decode_response
 from cuesta.service.overload import MAX_WAITING_WEBHOOKS_PER_RANCH
 from cuesta.service.webhooks.endpoint import MAX_WEBHOOK_BYTES
 from cuesta.simulator.world.messages import QueueResponse
@@ -252,6 +252,17 @@ async def test_a_connection_requires_the_token_of_its_role(harness, path, token_
         await connect(
             f"ws://{harness.cluster.nodes[0].endpoint.address}{path}", additional_headers=headers, proxy=None
         )
+
+
+@pytest.mark.parametrize("message", [b"\xc1", "text", [b"frag", b"ments"]])
+async def test_an_invalid_message_closes_only_its_connection(harness, collar, message):
+    url = f"ws://{collar.list_nodes()[0].endpoint.address}{INGRESS_PATH}"
+    headers = {"Authorization": f"Bearer {harness.cluster.secrets.webhook_token}"}
+    async with connect(url, additional_headers=headers, proxy=None, max_queue=None) as connection:
+        assert decode_response(await connection.recv()).status
+        await connection.send(message)
+        await asyncio.wait_for(connection.wait_closed(), 30)
+    assert await collar.send_uplink() == 204
 
 
 async def test_the_ingress_learns_the_ranch_of_a_collar_whose_url_names_another(harness, collar):

@@ -3,24 +3,36 @@
 import asyncio
 import inspect
 import time
-from collections.abc import Callable, Iterable
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from math import inf
-from typing import Any
+from typing import Any, Protocol
 
 import msgspec
-from starlette.types import Receive, Send
 
 from cuesta.node.webhooks.admission import Admission
 from cuesta.service.connections import messages
 from cuesta.service.connections.messages import Call, Hints, NodeStatus, Refusal, Reply, Request, Response
 from cuesta.service.http.asgi import HttpError
-from cuesta.service.overload import HEARTBEAT_INTERVAL_S, SILENCE_TIMEOUT_S
+from cuesta.service.overload import HEARTBEAT_INTERVAL_S, SILENCE_TIMEOUT_S, TICK_INTERVAL_S
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.service.webhooks.outcomes import OutcomeCounts
 from cuesta.service.webhooks.sources import SOURCES_PROCEDURE
 from cuesta.service.webhooks.webhook import Webhook, get_priority
+
+
+class Channel(Protocol):
+    """The node's end of a WebSocket."""
+
+    handle_message: Callable[[bytes], None] | None
+
+    @property
+    def is_writable(self) -> bool: ...
+
+    def send_message(self, data: bytes) -> None: ...
+
+    def close_channel(self) -> None: ...
 
 
 def _convert_to_ages(use_times: Iterable[tuple[str, float]]) -> dict[str, float]:
@@ -43,10 +55,11 @@ class _Connection:
     interval, because waking up to send them costs as much as handling several webhooks.
     """
 
-    def __init__(self, is_peer: bool, admission: Admission) -> None:
+    def __init__(self, is_peer: bool, admission: Admission, channel: Channel) -> None:
         self.is_peer = is_peer
         self.response = Response()
-        self.has_output = asyncio.Event()
+        self._channel = channel
+        self._is_send_scheduled = False
         self._admission = admission
         self._received_count = self._dequeued_count = 0
         self._send_timer: asyncio.TimerHandle | None = None
@@ -68,7 +81,7 @@ class _Connection:
         if self._admission.add_ready_webhooks(webhooks):
             self._dequeued_count += len(webhooks)
             # The response follows the webhook that is handled last.
-            min(reversed(webhooks), key=get_priority).on_dequeue = self.has_output.set
+            min(reversed(webhooks), key=get_priority).on_dequeue = self.schedule_send
             return
         for webhook in webhooks:
             webhook.on_dequeue = self._return_credit
@@ -81,28 +94,34 @@ class _Connection:
         if peer_addresses is not None and not self.is_peer:
             self.response.peer_addresses = peer_addresses
         self.response.takeover_ages_s |= takeover_ages_s
-        self.has_output.set()
+        self.schedule_send()
 
-    async def send_responses(self, send: Send) -> None:
-        with suppress(OSError):  # The connection is closed, which its reader learns too.
-            while True:
-                await self.has_output.wait()
-                self.has_output.clear()
-                if self._send_timer:
-                    self._send_timer.cancel()
-                    self._send_timer = None
-                response, self.response = self.response, Response()
-                response.sent_at = time.monotonic()
-                response.credit_limit = self._dequeued_count + self._admission.credit
-                response.batch_interval_s = self._get_batch_interval()
-                await send({"type": "websocket.send", "bytes": messages.encode_message(response)})
+    def schedule_send(self) -> None:
+        if not self._is_send_scheduled:
+            self._is_send_scheduled = True
+            asyncio.get_running_loop().call_soon(self._send_response)
+
+    def _send_response(self) -> None:
+        """While the sender reads nothing, the response accumulates."""
+        self._is_send_scheduled = False
+        if self._send_timer:
+            self._send_timer.cancel()
+            self._send_timer = None
+        if self._channel.is_writable:
+            response, self.response = self.response, Response()
+            response.sent_at = time.monotonic()
+            response.credit_limit = self._dequeued_count + self._admission.credit
+            response.batch_interval_s = self._get_batch_interval()
+            self._channel.send_message(messages.encode_message(response))
+        elif self._channel.handle_message:
+            self._send_timer = asyncio.get_running_loop().call_later(TICK_INTERVAL_S, self.schedule_send)
 
     def _return_webhooks(self, webhook_count: int) -> None:
         """A standby may have handled them and later uplinks, whose contacts they would then replace."""
         self.response.late_numbers += range(self._received_count, self._received_count + webhook_count)
         self._received_count += webhook_count
         self._dequeued_count += webhook_count
-        self.has_output.set()
+        self.schedule_send()
 
     def _get_batch_interval(self) -> float:
         """A forwarded webhook has already waited for one batch."""
@@ -110,12 +129,12 @@ class _Connection:
 
     def _start_send_timer(self) -> None:
         loop = asyncio.get_running_loop()
-        self._send_timer = loop.call_later(self._get_batch_interval(), self.has_output.set)
+        self._send_timer = loop.call_later(self._get_batch_interval(), self.schedule_send)
 
     def _return_credit(self) -> None:
         self._dequeued_count += 1
         if self._dequeued_count == self._received_count:
-            self.has_output.set()
+            self.schedule_send()
         elif not self._send_timer:
             self._start_send_timer()
 
@@ -174,22 +193,29 @@ class InboundConnections:
             if not connection.is_peer:
                 connection.response.hints.append(hints)
 
-    async def serve_connection(self, is_peer: bool, receive: Receive, send: Send, source: str = "") -> None:
-        """Serve an authenticated WebSocket until it is closed. `source` is that of an ingress's own token."""
-        connection = _Connection(is_peer, self._admission)
+    @contextmanager
+    def serve_connection(self, is_peer: bool, channel: Channel, source: str = "") -> Iterator[None]:
+        """Serve an accepted WebSocket during the block. `source` is that of an ingress's own token."""
+        connection = _Connection(is_peer, self._admission, channel)
         self.opened_count += 1
         self._connections.add(connection)
-        writer = self._tasks.start(connection.send_responses(send))
         ages_s = _convert_to_ages(self._takeover_times.items())
         connection.send_status(self._get_status(), self._peer_addresses, ages_s)
-        try:
-            while data := (await receive()).get("bytes"):
+
+        def handle_message(data: bytes) -> None:
+            try:
                 request = messages.decode_request(data)
                 self._handle_request(connection, _restrict_request(request, source) if source else request)
-        except msgspec.DecodeError as error:
-            self._tasks.record_failure("serve_connection", error)
+            except Exception as error:  # Both ends would number the later webhooks differently.
+                self._tasks.record_failure("serve_connection", error)
+                channel.handle_message = lambda _: None
+                channel.close_channel()
+
+        channel.handle_message = handle_message
+        try:
+            yield
         finally:
-            writer.cancel()
+            channel.handle_message = None
             self._connections.remove(connection)
 
     def _handle_request(self, connection: _Connection, request: Request) -> None:
@@ -222,4 +248,4 @@ class InboundConnections:
             self._tasks.record_failure("run_call", error, procedure=call.procedure)
             reply = Reply(call.call_id, msgspec.Raw(messages.encode_message(None)), repr(error))
         connection.response.replies.append(reply)
-        connection.has_output.set()
+        connection.schedule_send()

@@ -5,19 +5,31 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from itertools import islice, zip_longest
 
+from msgspec import Struct
+
 from cuesta.integrations.errors import NetworkServerError
 from cuesta.lorawan.server_records import DownlinkCounters
+from cuesta.reconciler.airtime.overdue_uplinks import MAX_UNREAD_AGE_S, READ_DELAY_S
 from cuesta.service.runtime.tasks import BackgroundTasks
 
 # A server gets one batch at a time. By default, ChirpStack has 10 database connections for all of its work,
 # so an enqueue can wait for three reads.
 MAX_BATCH_SIZE = 32
-MAX_QUEUE_LENGTH = 4000
-# A long backlog makes the batches larger, because a read that is dropped costs airtime for an hour.
-_MAX_QUEUED_BATCH_COUNT = 64
+# A long backlog doubles the batches, because a read that is dropped costs airtime for an hour.
+_LONG_BACKLOG_LENGTH = 2000
+READ_INTERVAL_S = 2  # A due read can wait this long before it joins the queue.
+# A later owner would not know of a read that is older, so its uplink is then charged durably instead.
+MAX_WAIT_S = MAX_UNREAD_AGE_S - READ_DELAY_S - READ_INTERVAL_S
 
 ReadResult = DownlinkCounters | NetworkServerError | None  # None means that the read was not sent.
 ResultHandler = Callable[[str, ReadResult], None]
+
+
+class _Read(Struct, gc=False):
+    dev_eui: str
+    handle_result: ResultHandler
+    deadline: float
+    is_complete: asyncio.Event | None = None  # The last read of each call of `read_counters` has this.
 
 
 class CounterQueue:
@@ -28,36 +40,40 @@ class CounterQueue:
     ) -> None:
         self._fetch_counters = fetch_counters
         self._tasks = tasks
-        # The last read of each call of `read_counters` has the event for which that call waits.
-        self._reads: deque[tuple[str, ResultHandler, asyncio.Event | None]] = deque()
+        self._reads: deque[_Read] = deque()
 
     async def read_counters(self, dev_euis: list[str], handle_result: ResultHandler) -> None:
         """Call `handle_result` once for each DevEUI, with a result that was requested after this call."""
-        free_count = MAX_QUEUE_LENGTH - len(self._reads)
-        for dev_eui in dev_euis[free_count:]:
-            handle_result(dev_eui, None)
-        if accepted := dev_euis[:free_count]:
+        if dev_euis:
             if not self._reads:
                 self._tasks.start(self._run_batches())
-            is_complete = asyncio.Event()
-            self._reads += [(dev_eui, handle_result, None) for dev_eui in accepted[:-1]]
-            self._reads.append((accepted[-1], handle_result, is_complete))
+            deadline = asyncio.get_running_loop().time() + MAX_WAIT_S
+            self._reads += [_Read(dev_eui, handle_result, deadline) for dev_eui in dev_euis]
+            is_complete = self._reads[-1].is_complete = asyncio.Event()
             await is_complete.wait()
 
     async def _run_batches(self) -> None:
         while reads := self._reads:
-            batch_size = max(MAX_BATCH_SIZE, len(reads) // _MAX_QUEUED_BATCH_COUNT)
-            dev_euis = [dev_eui for dev_eui, _, _ in islice(reads, batch_size)]
+            batch_size = MAX_BATCH_SIZE * (2 if len(reads) > _LONG_BACKLOG_LENGTH else 1)
+            batch = list(islice(reads, batch_size))
+            now = asyncio.get_running_loop().time()
             results: Sequence[ReadResult] = ()
-            try:
-                results = await self._fetch_counters(dev_euis)
-            except Exception as error:
-                self._tasks.record_failure("fetch_counters", error)
-            for dev_eui, result in zip_longest(dev_euis, results):
-                _, handle_result, is_complete = reads.popleft()
+            if batch[0].deadline < now:
+                batch = [read for read in batch if read.deadline < now]
+                await asyncio.sleep(0)  # Thousands can expire together.
+            else:
                 try:
-                    handle_result(dev_eui, result)
-                except Exception as error:  # The uplink then stays charged, and the other reads continue.
-                    self._tasks.record_failure("read_counters", error)
-                if is_complete:
-                    is_complete.set()
+                    results = await self._fetch_counters([read.dev_eui for read in batch])
+                except Exception as error:
+                    self._tasks.record_failure("fetch_counters", error)
+            for _, result in zip_longest(batch, results):
+                self._finish_read(result)
+
+    def _finish_read(self, result: ReadResult) -> None:
+        read = self._reads.popleft()
+        try:
+            read.handle_result(read.dev_eui, result)
+        except Exception as error:  # The uplink then stays charged, and the other reads continue.
+            self._tasks.record_failure("read_counters", error)
+        if read.is_complete:
+            read.is_complete.set()

@@ -13,7 +13,7 @@ from cuesta.domain.timestamps import convert_timestamp
 from cuesta.lorawan.events import NetworkEvent, Uplink
 from cuesta.lorawan.server_records import DownlinkCounters
 from cuesta.node.delivery.network_server import NetworkServer
-from cuesta.node.gateways.counter_queue import CounterQueue, ReadResult
+from cuesta.node.gateways.counter_queue import READ_INTERVAL_S, CounterQueue, ReadResult
 from cuesta.node.ranches.registry import Ranches
 from cuesta.reconciler.airtime.devices import CounterRead
 from cuesta.reconciler.airtime.other_downlinks import OtherDownlinks
@@ -21,7 +21,6 @@ from cuesta.service.networks import Network
 from cuesta.service.runtime.tasks import BackgroundTasks
 
 OVERDUE_READ_INTERVAL_S = 1.0
-_READ_INTERVAL_S = 2
 _PHASE_COUNT = 8  # A power of two makes the fractions of a second exact.
 
 
@@ -102,12 +101,11 @@ class CounterReads:
 
     async def _read_due_counters(self, ranch_id: str, downlinks: OtherDownlinks) -> None:
         """The ranches of one phase share batches. With only one, enqueues would meet a burst of reads."""
-        phase_s = crc32(ranch_id.encode()) % _PHASE_COUNT / _PHASE_COUNT * _READ_INTERVAL_S
+        phase_s = crc32(ranch_id.encode()) % _PHASE_COUNT / _PHASE_COUNT * READ_INTERVAL_S
         try:
             while downlinks.due_reads:
                 due_at = (
-                    ceil((downlinks.due_reads[0][0] - phase_s) / _READ_INTERVAL_S) * _READ_INTERVAL_S
-                    + phase_s
+                    ceil((downlinks.due_reads[0][0] - phase_s) / READ_INTERVAL_S) * READ_INTERVAL_S + phase_s
                 )
                 async with await self._clock.start_timer(ranch_id, due_at):
                     now = max(due_at, self._clock.get_time(ranch_id))

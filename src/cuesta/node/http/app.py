@@ -7,6 +7,7 @@ from prometheus_client import CONTENT_TYPE_LATEST
 from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Receive, Scope, Send
 
+from cuesta.node.http.websocket import CHANNEL_KEY
 from cuesta.node.node import PEER_PATH, Node
 from cuesta.node.observability.exposition import encode_metrics
 from cuesta.node.webhooks.pending import build_store_error
@@ -68,14 +69,15 @@ class NodeApp:
     async def _accept_connection(self, scope: Scope, receive: Receive, send: Send) -> None:
         await receive()
         credentials = dict(scope["headers"]).get(b"authorization", b"")
-        connections = self._node.connections
         if scope["path"] == PEER_PATH and credentials in self._node_tokens:
-            await send({"type": "websocket.accept"})
-            await connections.serve_connection(True, receive, send)
+            is_peer, token_digest = True, ""
         elif scope["path"] == INGRESS_PATH and (
             source := self._node.webhook_endpoint.sources.find_source(credentials)
         ):
-            await send({"type": "websocket.accept"})
-            await connections.serve_connection(False, receive, send, source.token_digest)
+            is_peer, token_digest = False, source.token_digest
         else:
             await send({"type": "websocket.close"})  # The server answers 403.
+            return
+        await send({"type": "websocket.accept"})
+        with self._node.connections.serve_connection(is_peer, scope["state"][CHANNEL_KEY], token_digest):
+            await receive()  # This returns when the connection closes.

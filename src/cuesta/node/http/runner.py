@@ -11,6 +11,7 @@ import uvicorn
 import uvloop
 
 from cuesta.node.http.app import NodeApp
+from cuesta.node.http.websocket import CallbackProtocol
 from cuesta.node.node import Node
 from cuesta.node.runtime.garbage_collection import limit_collection_pauses
 from cuesta.node.workers.fork_server import ForkServer
@@ -33,7 +34,7 @@ class NodeServer(uvicorn.Server):
             NodeApp(node, self._workers),
             ssl_certfile=tls.certificate_path if tls else None,
             ssl_keyfile=tls.key_path if tls else None,
-            ws="websockets-sansio",
+            ws=CallbackProtocol,
             ws_max_size=MAX_MESSAGE_BYTES,
             ws_per_message_deflate=False,
         )
