@@ -48,7 +48,7 @@ class Node:
             gateway_broker_url=None,
             gateway_broker_urls={},
         )
-        database = None  # The store's functions are replaced.
+        database = SimpleNamespace(create_view=lambda _: None)  # The store's functions are replaced.
         clock = SystemClock()
         networks = NetworkTable(build_default_network(settings), settings.fleet_key)
         server = NetworkServer(networks, tasks, _METRICS)
