@@ -57,7 +57,8 @@ async def report_positions(database, versions):
         )
         for dev_eui, version in versions.items()
     ]
-    await write_contacts(database, contacts)
+    for start in range(0, len(contacts), LARGE_HERD_SIZE):
+        await write_contacts(database, contacts[start : start + LARGE_HERD_SIZE])
 
 
 async def create_ranch(client, database, ranch_id, collar_count, herd_ids):
@@ -68,7 +69,7 @@ async def create_ranch(client, database, ranch_id, collar_count, herd_ids):
         for herd_id in herd_ids:
             await ranch.save_edit(EditRequest(herd_id=herd_id, geometry=geometry))
 
-    await ranch.put_ranch(RanchRequest())
+    await ranch.put_ranch(RanchRequest(queue_limit=max(collar_count, 10_000)))
     await ranch.register_collars(
         CollarRegistration(dev_eui=generator.randbytes(8).hex(), herd_id=herd_ids[index % len(herd_ids)])
         for index in range(collar_count)

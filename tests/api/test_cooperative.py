@@ -151,3 +151,18 @@ async def test_commands_show_the_dawn_an_animal_and_its_events(server, ranch, ru
         "cooperative events --type animal_outside"
     )
     assert "animal_outside" in await run_command("cooperative events --type escape", 2)
+
+
+async def test_a_search_with_many_candidates_finds_the_whole_tag_and_rare_matches(server, ranch):
+    """The letter ñ is not in the index, so each of these collars is a candidate for `ñ77`."""
+    tags = [*(f"X-77{index:04}" for index in range(1100)), "77", "Ñ-77"]
+    collars = [
+        {"dev_eui": dev_eui, "herd_id": "many", "animal_id": tag}
+        for dev_eui, tag in zip(allocate_dev_euis(len(tags)), tags, strict=True)
+    ]
+    for part in (collars[:-2], collars[-2:]):
+        assert (await ranch.send_request("POST", "/collars", {"collars": part})).status < 300
+    reply = await server.send_request("GET", "/v1/collars?search=77&limit=2")
+    assert reply.json["items"][0]["animal_id"] == "77" and reply.json["has_more"]
+    reply = await server.send_request("GET", "/v1/collars?search=ñ77&limit=2")
+    assert [each["animal_id"] for each in reply.json["items"]] == ["Ñ-77"] and not reply.json["has_more"]

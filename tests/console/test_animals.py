@@ -178,3 +178,17 @@ def test_part_of_an_ear_tag_finds_an_animal_whose_collar_was_reused(ranch, page)
     check_screen(page, "former-animal")
     former_animals.click()
     expect(page.get_by_text(f"In bulls, with collar {dev_eui}")).to_be_visible()
+
+
+def test_back_restores_the_filter_and_the_search(ranch, phone):
+    ranch.move_herd("cows", "Home")
+    ranch.sign_in(phone)
+    follow_link(phone, "Animals")
+    click_button(phone, "Waiting")
+    phone.get_by_role("searchbox").fill("bel")
+    follow_link(phone, "Bella")
+    expect(phone.get_by_role("searchbox")).to_be_hidden()
+    phone.go_back()
+    expect(phone.get_by_role("searchbox")).to_have_value("bel")
+    expect(phone.get_by_role("button", name="Waiting")).to_have_attribute("aria-pressed", "true")
+    expect(phone.locator(".row strong")).to_have_text(["Bella"])

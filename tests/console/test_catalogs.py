@@ -20,8 +20,6 @@ TRANSLATIONS = [
 # These are proper names, HTTP headers and GeoJSON.
 UNTRANSLATED_LITERALS = {
     "Cuesta",
-    "English",
-    "Español",
     "Google Maps",
     "Apple Maps",
     "Signed webhook",  # The API sends this name, which the console compares and then translates.

@@ -56,6 +56,40 @@ def test_no_verdict_is_shown_while_offline(ranch, desktop):
         expect(desktop.locator(".gate")).to_contain_text(verdict)
 
 
+@pytest.mark.parametrize("action", ["pause", "kill"])
+def test_a_dropped_stream_is_shown_as_stale_and_resumes_from_its_cursor(backend, ranch, phone, action):
+    ranch.move_herd("cows", "Home")
+    ranch.deliver_fences()
+    ranch.sign_in(phone)
+    follow_link(phone, "cows")
+    expect(phone.locator(".gate")).to_contain_text("You may open the gate")
+    feed_responses = []
+    phone.on(
+        "response", lambda each: "/collar-changes" in each.url and each.ok and feed_responses.append(each)
+    )
+    fault = backend.portal.call(backend.cluster.inject_fault, action, "backend")
+    try:
+        expect(phone.locator(".gate")).to_contain_text("Status unknown", timeout=5_000)
+        expect(phone.get_by_role("alert").filter(has_text="may be out of date")).to_be_visible()
+    finally:
+        backend.portal.call(backend.cluster.recover_fault, fault)
+    expect(phone.locator(".gate")).to_contain_text("You may open the gate")
+    pages = [response.json() for response in feed_responses]
+    assert pages and not any(page["is_reset"] for page in pages)
+
+
+def test_an_open_ranch_sends_no_requests(ranch, phone):
+    ranch.move_herd("cows", "Home")
+    ranch.sign_in(phone)
+    follow_link(phone, "cows")
+    expect(phone.locator(".gate")).to_contain_text("Keep the gate closed")
+    urls = []
+    phone.on("request", lambda request: urls.append(request.url))
+    ranch.deliver_fences()
+    expect(phone.locator(".gate")).to_contain_text("You may open the gate")
+    assert [url for url in urls if "/v1/" in url] == []
+
+
 def test_move_is_saved_once_when_its_response_is_lost(ranch, desktop):
     def drop_response(route):
         assert route.fetch().status == 201

@@ -141,7 +141,7 @@ def test_ranch_with_one_collar_behind_a_dead_gateway_has_an_estimate(backend, ra
     statement = f"UPDATE gateways SET last_seen_at = last_seen_at - 3600 WHERE gateway_id = '{ranch.id}-dead'"
     while "is down" not in row.inner_text():  # The node writes a new gateway within seconds.
         execute_statement(backend.cluster.database.url, statement)
-        phone.wait_for_event("response", lambda response: response.url.endswith("/dawn"))
+        phone.wait_for_event("response", lambda response: "/dawn?" in response.url)
     expect(row).to_contain_text(re.compile(r"does not apply to 1 collar behind it\d+ min"))
     check_screen(phone, "dawn-estimate")
 

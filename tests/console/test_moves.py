@@ -10,6 +10,7 @@ from tests.support.browser import (
     check_screen,
     click_button,
     confirm_dialog,
+    drag_first_corner,
     draw_ring,
     follow_link,
     list_centres,
@@ -190,3 +191,17 @@ def test_emergency_release_shows_its_progress_and_can_be_undone(ranch, page):
         "Home",
         [("River", get_dawn(2))],
     )
+
+
+def test_an_adjusted_fence_keeps_its_name_and_namesakes_show_their_ids(ranch, desktop):
+    ranch.put_feature("paddocks/upper", "Home", (0, 600, 400, 900))
+    ranch.move_herd("cows", "Hill")
+    ranch.sign_in(desktop)
+    follow_link(desktop, "cows", "Move herd")
+    expect(desktop.get_by_role("combobox")).to_contain_text("Home (upper)")
+    desktop.get_by_role("combobox").select_option(label="Adjust the current fence")
+    drag_first_corner(desktop, 30, 25)
+    send_move(desktop)
+    expect(desktop.locator(".gate")).to_contain_text("Hill: 0 of 2 confirmed")
+    adjusted, original = ranch.list_items("edits")
+    assert adjusted["paddock_name"] == "Hill" and adjusted["geometry"] != original["geometry"]

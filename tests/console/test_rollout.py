@@ -8,7 +8,7 @@ import sys
 import pytest
 from playwright.sync_api import expect
 
-from tests.support.browser import CORNERS, click_button, draw_ring, follow_link, send_move
+from tests.support.browser import CORNERS, click_button, drag_first_corner, draw_ring, follow_link, send_move
 
 ROLLOUT_TIMEOUT_MS = 240_000
 
@@ -22,15 +22,6 @@ def sign_in_link(browser):
         finally:
             process.send_signal(signal.SIGINT)
             process.communicate()
-
-
-def drag_first_corner(page, x_offset, y_offset):
-    box = page.locator(".corner-handle").first.bounding_box()
-    x, y = box["x"] + box["width"] / 2, box["y"] + box["height"] / 2
-    page.mouse.move(x, y)
-    page.mouse.down()
-    page.mouse.move(x + x_offset, y + y_offset, steps=4)
-    page.mouse.up()
 
 
 def test_every_collar_confirms_a_fence_redrawn_in_mid_rollout(sign_in_link, desktop):

@@ -160,3 +160,13 @@ def test_markup_and_formulas_stay_text(ranch, desktop):
     with desktop.expect_download() as download:
         click_button(desktop, "Export CSV")
     assert f'"\'{FORMULA}"' in download.value.path().read_text(encoding="utf-8")
+
+
+def test_the_chosen_language_outlasts_a_reload(ranch, phone):
+    ranch.sign_in(phone)
+    follow_link(phone, "More")
+    phone.get_by_label("Language").select_option(label="Español")
+    expect(phone.get_by_label("Idioma")).to_have_value("es")
+    phone.reload()
+    phone.get_by_label("Idioma").select_option(label="English")
+    expect(phone.get_by_label("Language")).to_have_value("en")

@@ -52,6 +52,7 @@ def build_herd(herd_id):
         "readiness": "ready",
         "current_edit": {"geometry": GEOMETRY},
         "scheduled_edits": [],
+        "scheduled_count": 0,
     }
 
 

@@ -85,6 +85,23 @@ def test_a_rule_reports_its_planted_violation(rule_name):
     assert evaluate_rules(plant_violation(rule_name))[rule_name].violations
 
 
+@pytest.mark.parametrize(
+    "rule_name",
+    [
+        name
+        for name, (path, _) in PLANTED_VIOLATIONS.items()
+        if path[0] in ("herds", "escape read", "return read")
+    ],
+)
+def test_a_rule_reports_the_same_violation_in_the_pushed_view(rule_name):
+    records = [
+        record | {"kind": f"view_{record['kind']}"} if record["kind"] in ("collars", "herds") else record
+        for record in plant_violation(rule_name)
+    ]
+    violations = evaluate_rules(records)[rule_name].violations
+    assert violations and all(each.startswith("view of ") for each in violations)
+
+
 def test_the_exit_status_distinguishes_correct_violating_and_incomplete_histories(tmp_path):
     records = list(build_sample_history().values())
     histories = [records, plant_violation("check_flags"), records[:-1]]

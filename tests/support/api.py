@@ -53,7 +53,7 @@ _indexes = itertools.count(1)
 
 
 class ConstantLiveView:
-    async def get_ranch(self, ranch_id, versions=()):
+    async def get_ranch(self, ranch_id, versions=(), with_completion=False):
         now = time.time()
         loads = [
             GatewayLoad("idle", now, 0, 0, 0.0, 0.0, 1.0),

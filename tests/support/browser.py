@@ -93,6 +93,15 @@ def drag_finger(page, start, end):
         session.send("Input.dispatchTouchEvent", {"type": event_type, "touchPoints": touch_points})
 
 
+def drag_first_corner(page, x_offset, y_offset):
+    box = page.locator(".corner-handle").first.bounding_box()
+    x, y = box["x"] + box["width"] / 2, box["y"] + box["height"] / 2
+    page.mouse.move(x, y)
+    page.mouse.down()
+    page.mouse.move(x + x_offset, y + y_offset, steps=4)
+    page.mouse.up()
+
+
 def draw_ring(page, corners):
     expect(page.get_by_text("Tap the map at each corner")).to_be_visible()
     for corner in [*corners, corners[0]]:

@@ -1,10 +1,11 @@
 """Converts stored collar states to their public form."""
 
 from collections.abc import Sequence
+from datetime import UTC, datetime
 from typing import Any
 
+import msgspec
 from msgspec import Raw
-from pydantic_core import to_json
 
 from cuesta.domain.status import get_collar_readiness, get_status, list_flags
 from cuesta.protocol.fence import convert_to_degrees
@@ -21,49 +22,60 @@ _LOW_BATTERY_PERCENT = 10
 _CONTAINMENT_NAMES: dict[int | None, str] = {member: member.name.lower() for member in Containment}
 _HANDOVER_NAMES = [member.name.lower() for member in HandoverState]
 
+_encode_json = msgspec.json.Encoder().encode
+
 
 def convert_collar(collar: collar_states.Collar) -> Collar:
+    return Collar.model_validate(describe_collar(collar))
+
+
+def describe_collar(collar: collar_states.Collar) -> dict[str, Any]:
+    """Return the fields of `Collar` as values for `msgspec.json`, which costs a third of a model."""
     # Contacts are saved later than receipts, so the last one can still refer to the previous fence.
     is_current = (collar.reported_version or 0) >= collar.facts.confirmed_version
     is_escaped = collar.containment == Containment.ESCAPED  # An escape outlasts its fence.
     containment = _CONTAINMENT_NAMES.get(collar.containment) if is_current or is_escaped else None
     facts = collar.facts
-    flags = list_flags(collar.facts)
-    blocks_herd = get_collar_readiness(facts, collar.due_version) == "needs_attention"
-    has_fault = blocks_herd or any(flag != "never_heard" for flag in flags)
+    flags = list_flags(facts)
+    readiness = get_collar_readiness(facts, collar.due_version)
+    has_fault = readiness == "needs_attention" or flags not in ([], ["never_heard"])
     status = get_status(facts, collar.plan.versions)
-    return Collar.model_validate(
-        {
-            "dev_eui": collar.dev_eui,
-            "herd_id": collar.herd_id,
-            "animal_key": collar.animal_key,
-            "status": status,
-            "animal_state": collar.animal_state,
-            "has_due_fence": collar.has_due_fence,
-            "needs_attention": containment == "escaped" or has_fault,
-            "is_unfenced": collar.animal_facts.is_unenforced and collar.plan.is_fence_due,
-            "is_penned": collar.plan.is_penned,
-            "desired_version": facts.desired_version,
-            "due_version": collar.due_version,
-            "confirmed_version": facts.confirmed_version,
-            "stored_version": facts.stored_version,
-            "contained": None if containment in (None, "no_fence") else containment == "contained",
-            "containment": containment,
-            "gateway_id": collar.gateway_id,
-            "battery_percent": collar.battery_percent,
-            "protocol": _get_protocol(collar),
-            "firmware_version": _format_firmware_version(collar.firmware_version),
-            "handover": _HANDOVER_NAMES[collar.handover or 0],
-            "is_key_rotation_pending": collar.is_key_rotation_pending,
-            "flags": flags,
-            "retired_at": collar.retired_at,
-            **_describe_contact(collar, is_waiting=status not in ("unassigned", "synced")),
-        }
-    )
+    return {
+        "dev_eui": collar.dev_eui,
+        "herd_id": collar.herd_id,
+        "animal_key": collar.animal_key,
+        "status": status,
+        "animal_state": collar.animal_state,
+        "has_due_fence": readiness == "ready",
+        "needs_attention": containment == "escaped" or has_fault,
+        "is_unfenced": collar.animal_facts.is_unenforced and collar.plan.is_fence_due,
+        "is_penned": collar.plan.is_penned,
+        "desired_version": facts.desired_version,
+        "due_version": collar.due_version,
+        "confirmed_version": facts.confirmed_version,
+        "stored_version": facts.stored_version,
+        "contained": None if containment in (None, "no_fence") else containment == "contained",
+        "containment": containment,
+        "gateway_id": collar.gateway_id,
+        "battery_percent": collar.battery_percent,
+        "protocol": _get_protocol(collar),
+        "firmware_version": _format_firmware_version(collar.firmware_version),
+        "handover": _HANDOVER_NAMES[collar.handover or 0],
+        "is_key_rotation_pending": collar.is_key_rotation_pending,
+        "flags": flags,
+        "retired_at": _convert_time(collar.retired_at),
+        **_describe_contact(collar, is_waiting=status not in ("unassigned", "synced")),
+    }
 
 
 async def encode_collars(collars: Sequence[collar_states.Collar]) -> list[Raw]:
-    return [Raw(to_json(convert_collar(each))) async for batch in iterate_batches(collars) for each in batch]
+    return [
+        Raw(_encode_json(describe_collar(each))) async for batch in iterate_batches(collars) for each in batch
+    ]
+
+
+def _convert_time(seconds: float | None) -> datetime | None:
+    return None if seconds is None else datetime.fromtimestamp(seconds, UTC)
 
 
 def _get_protocol(collar: collar_states.Collar) -> int | None:
@@ -98,9 +110,9 @@ def _describe_contact(collar: collar_states.Collar, is_waiting: bool) -> dict[st
         position = {"longitude": longitude, "latitude": latitude}
     return {
         "animal_id": collar.animal_id,
-        "last_contact_at": collar.seen_at,
+        "last_contact_at": _convert_time(collar.seen_at),
         "position": position,
-        "position_at": collar.position_at if position else None,
+        "position_at": _convert_time(collar.position_at) if position else None,
         "probable_cause": _diagnose_delay(collar) if is_waiting and collar.retired_at is None else None,
     }
 

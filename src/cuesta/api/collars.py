@@ -3,13 +3,13 @@
 import asyncio
 from typing import Annotated
 
-from fastapi import Query
+from fastapi import Query, Response
 
 from cuesta.api.access import ADMINISTRATOR_ONLY, Caller
-from cuesta.api.collar_views import convert_collar
+from cuesta.api.collar_views import convert_collar, encode_collars
 from cuesta.api.context import Context
 from cuesta.api.edit_views import convert_saved_edit
-from cuesta.api.paging import Cursor, Limit, build_page
+from cuesta.api.paging import Cursor, Limit, build_page, encode_response
 from cuesta.api.route_class import create_router
 from cuesta.domain.timelines import Step
 from cuesta.schema.base import DEFAULT_PAGE_SIZE, CollarName, Name, Page, RanchId, ResourceId
@@ -24,7 +24,7 @@ from cuesta.storage.plans.loading import load_collar_plans, load_plans
 router = create_router("collars")
 
 
-@router.get("/collars")
+@router.get("/collars", response_model=Page[Collar])
 async def list_collars(
     context: Context,
     ranch_id: RanchId,
@@ -35,7 +35,7 @@ async def list_collars(
     include_retired: Annotated[bool, Query(description="Also list retired collars.")] = False,
     cursor: Cursor = None,
     limit: Limit = DEFAULT_PAGE_SIZE,
-) -> Page[Collar]:
+) -> Response:
     """List collars in DevEUI order."""
     async with context.read_ranch(ranch_id) as ranch:
         records = await collar_states.list_collars(
@@ -51,8 +51,8 @@ async def list_collars(
         if not records and herd_id is not None:
             # For a misspelled herd, an empty list would read as "every collar has confirmed".
             (await load_plans(ranch, [herd_id], with_collars=False)).get_herd(herd_id)
-    items = await asyncio.to_thread(lambda: [convert_collar(record) for record in records])
-    return build_page(items, limit, lambda collar: collar.dev_eui)
+    page = build_page(records, limit, lambda collar: collar.dev_eui)
+    return encode_response({"items": await encode_collars(page.items), "next_cursor": page.next_cursor})
 
 
 @router.get("/former-animals")

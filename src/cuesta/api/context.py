@@ -1,5 +1,6 @@
 """What the node supplies to the API."""
 
+import asyncio
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, field, replace
 from functools import partial
@@ -33,6 +34,7 @@ class ApiContext:
     event_polls: EventPolls = field(default_factory=EventPolls)
     event_counters: EventCounters = field(default_factory=EventCounters)
     prediction_processes: PredictionProcesses = field(default_factory=PredictionProcesses)
+    overview_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     tasks: BackgroundTasks = field(default_factory=BackgroundTasks)
 
     def read_ranch(

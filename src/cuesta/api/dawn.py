@@ -1,76 +1,91 @@
 """The route that orders all ranches by how late they will finish, and names each one's cause."""
 
-import asyncio
 import time
-from collections import defaultdict
-from collections.abc import Sequence
-from math import inf
+from collections.abc import Iterable, Mapping, Sequence
+from datetime import UTC, datetime
+from operator import attrgetter
+from typing import Annotated
+
+import msgspec
+from fastapi import Query, Response
+from msgspec import Raw
 
 from cuesta.api.access import STAFF_ONLY
 from cuesta.api.context import ApiContext, Context
-from cuesta.api.gateways import fetch_gateway_loads
-from cuesta.api.ranches import list_ranches
+from cuesta.api.paging import encode_response
+from cuesta.api.ranch_delays import Heading, build_overviews, renew_overviews
 from cuesta.api.route_class import create_router
-from cuesta.reconciler.scheduling.expected_uplinks import IDLE_INTERVAL_S
-from cuesta.schema.base import MAX_PAGE_SIZE
-from cuesta.schema.dawn import Dawn, DelayCause, RanchDelay
-from cuesta.schema.gateways import GatewayLoad
-from cuesta.schema.ranches import Ranch
+from cuesta.schema.base import Name
+from cuesta.schema.dawn import Dawn
+from cuesta.storage.cooperative import overview
+from cuesta.storage.cooperative.summaries import get_ranch_summaries
 
 router = create_router("ranches", prefix="")
 
+# While the overview is read, the summaries of a large fleet are renewed at this rate. It takes about a core.
+_RENEWED_COLLARS_PER_S = 50_000
+_MIN_RENEWAL_AGE_S = 4.0
 
-@router.get("/dawn", dependencies=STAFF_ONLY)
-async def get_dawn(context: Context) -> Dawn:
-    """List the ranches, the last to finish first, each with the cause of its delay."""
-    page = await list_ranches(context, None, MAX_PAGE_SIZE)
-    ranches = page.items
-    while page.next_cursor:
-        page = await list_ranches(context, page.next_cursor, MAX_PAGE_SIZE)
-        ranches += page.items
-    gateways: defaultdict[str, list[GatewayLoad]] = defaultdict(list)
-    loads = await fetch_gateway_loads(context, [ranch.id for ranch in ranches])
-    for gateway in loads:
-        gateways[gateway.ranch_id].append(gateway)
-    delays = await asyncio.gather(*(_fetch_delay(context, ranch, gateways[ranch.id]) for ranch in ranches))
-    return Dawn.model_validate(
-        {"time": time.time(), "ranches": sorted(delays, key=_get_rank), "gateways": loads}
+_decode_heading = msgspec.msgpack.Decoder(Heading).decode
+
+
+@router.get("/dawn", response_model=Dawn, dependencies=STAFF_ONLY)
+async def get_dawn(
+    context: Context,
+    limit: Annotated[
+        int | None, Query(ge=1, description="The most ranches to list. By default, all.")
+    ] = None,
+    search: Annotated[Name | None, Query(description="Part of the name or id of a ranch or gateway.")] = None,
+) -> Response:
+    """List the ranches, the last to finish first, each with the cause of its delay, and their gateways."""
+    if await overview.is_fleet_large(context.database):
+        return await _read_stored_overview(context, limit, search)
+    summarized_at = time.time()
+    overviews = await build_overviews(
+        context, await get_ranch_summaries(context.database, None, context.clock)
     )
+    headings = [_decode_heading(each.heading) for each in overviews.values()]
+    details = {ranch_id: (each.delay, each.gateways) for ranch_id, each in overviews.items()}
+    ranch_ids = _select_ranches(headings, limit, search)
+    return _encode_dawn(headings, len(headings), summarized_at, ranch_ids, details)
 
 
-def find_delay_cause(
-    ranch: Ranch, gateways: Sequence[GatewayLoad]
-) -> tuple[DelayCause | None, GatewayLoad | None]:
-    worst = max(
-        (gateway for gateway in gateways if gateway.pending_collar_count),
-        key=lambda gateway: (gateway.is_silent, gateway.backlog_s or 0),
-        default=None,
-    )
-    if worst and worst.is_silent:
-        return "gateway_silent", worst
-    if ranch.queue_length <= ranch.unreachable_count:
-        return "unreachable_collars" if ranch.unreachable_count else None, None
-    if worst and (worst.backlog_s or 0) > IDLE_INTERVAL_S:
-        return "gateway_backlog", worst
-    return "awaiting_reports", None
+async def _read_stored_overview(context: ApiContext, limit: int | None, search: str | None) -> Response:
+    async with context.database.read() as connection:
+        encoded_headings, ranch_count, summarized_at = await overview.fetch_headings(connection)
+        headings = list(map(_decode_heading, encoded_headings))
+        ranch_ids = _select_ranches(headings, limit, search)
+        details = await overview.fetch_details(connection, ranch_ids)
+    max_age_s = max(sum(each.collar_count for each in headings) / _RENEWED_COLLARS_PER_S, _MIN_RENEWAL_AGE_S)
+    context.tasks.start(renew_overviews(context, max_age_s))
+    return _encode_dawn(headings, ranch_count, summarized_at, ranch_ids, details)
 
 
-async def _fetch_delay(context: ApiContext, ranch: Ranch, gateways: Sequence[GatewayLoad]) -> RanchDelay:
-    cause, gateway = find_delay_cause(ranch, gateways)
-    blocked_count = sum(each.pending_collar_count for each in gateways if each.is_silent)
-    is_progressing = ranch.queue_length > max(blocked_count, ranch.unreachable_count)
-    view = await context.live_view.get_ranch(ranch.id) if is_progressing else None
-    fields = {
-        "estimated_completion_at": view and view.completion_time,
-        "estimated_remaining_s": view and view.completion_time and view.completion_time - view.time,
-        "cause": cause,
-        "blocked_count": blocked_count,
-        "gateway_id": gateway and gateway.gateway_id,
-        "gateway_name": gateway and (gateway.name or gateway.gateway_id),
+def _select_ranches(headings: Iterable[Heading], limit: int | None, search: str | None) -> list[str]:
+    text = (search or "").casefold()
+    matches = sorted((each for each in headings if text in each.search_text), key=attrgetter("rank"))
+    return [each.ranch_id for each in matches[:limit]]
+
+
+def _encode_dawn(
+    headings: Sequence[Heading],
+    ranch_count: int,
+    summarized_at: float | None,
+    ranch_ids: Sequence[str],
+    details: Mapping[str, tuple[bytes, bytes]],
+) -> Response:
+    gateways = (details[ranch_id][1] for ranch_id in sorted(ranch_ids))
+    dawn = {
+        "time": datetime.now(UTC),
+        "summarized_at": summarized_at and datetime.fromtimestamp(summarized_at, UTC),
+        "totals": {
+            "ranch_count": ranch_count,
+            "unsummarized_count": ranch_count - len(headings),
+            "collar_count": sum(each.collar_count for each in headings),
+            "queue_length": sum(each.queue_length for each in headings),
+            "silent_gateway_count": len({name for each in headings for name in each.silent_gateway_ids}),
+        },
+        "ranches": [Raw(details[ranch_id][0]) for ranch_id in ranch_ids],
+        "gateways": Raw(b"[%b]" % b",".join(filter(None, gateways))),
     }
-    return RanchDelay.model_validate(dict(ranch) | fields)
-
-
-def _get_rank(delay: RanchDelay) -> tuple[float, bool, str]:
-    remaining_s = inf if delay.cause == "gateway_silent" else delay.estimated_remaining_s or 0
-    return -remaining_s, delay.cause is None, delay.name
+    return encode_response(dawn)

@@ -3,9 +3,10 @@
 import asyncio
 from collections.abc import Sequence
 
+import msgspec
 from fastapi import Response
 
-from cuesta.api.collar_views import convert_collar
+from cuesta.api.collar_views import describe_collar
 from cuesta.api.context import Context
 from cuesta.api.downloads import build_download
 from cuesta.api.route_class import create_router
@@ -68,6 +69,6 @@ async def export_status(context: Context, ranch_id: RanchId) -> Response:
 
 
 def _build_status_row(record: collar_states.Collar) -> Sequence[object]:
-    values = convert_collar(record).model_dump(mode="json")
+    values = msgspec.to_builtins(describe_collar(record))
     values |= values["position"] or {}
     return [values.get(column) for column in _STATUS_COLUMNS]

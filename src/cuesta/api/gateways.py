@@ -10,10 +10,9 @@ from msgspec import structs
 from cuesta.api.access import OPERATOR_ONLY, STAFF_ONLY, StaffCaller
 from cuesta.api.attempts import KeyedAttempt
 from cuesta.api.context import ApiContext, Context
-from cuesta.api.paging import Cursor
-from cuesta.api.ranches import list_ranches
+from cuesta.api.paging import Cursor, build_page
 from cuesta.api.route_class import RANCH_PATH, create_router
-from cuesta.schema.base import GatewayId, Page, RanchId
+from cuesta.schema.base import DEFAULT_PAGE_SIZE, GatewayId, Page, RanchId
 from cuesta.schema.gateways import DelayedHerd, Gateway, GatewayLoad, GatewayRequest
 from cuesta.storage.gateways import records
 from cuesta.storage.gateways.links import SILENCE_S
@@ -33,9 +32,10 @@ async def list_ranch_gateways(context: Context, caller: StaffCaller, ranch_id: R
 @router.get("/gateways", dependencies=STAFF_ONLY)
 async def list_gateways(context: Context, cursor: Cursor = None) -> Page[GatewayLoad]:
     """List all gateways. A page holds those of up to 100 ranches, and may be empty before the last."""
-    page = await list_ranches(context, cursor)
-    items = await fetch_gateway_loads(context, [ranch.id for ranch in page.items])
-    return Page(items=items, next_cursor=page.next_cursor)
+    async with context.database.read() as connection:
+        ranches = await ranch_records.fetch_ranches(connection, cursor, DEFAULT_PAGE_SIZE + 1)
+    page = build_page([ranch.ranch_id for ranch in ranches], DEFAULT_PAGE_SIZE, str)
+    return Page(items=await fetch_gateway_loads(context, page.items), next_cursor=page.next_cursor)
 
 
 @router.put("/gateways/{gateway_id}", dependencies=OPERATOR_ONLY)

@@ -6,7 +6,6 @@ from dataclasses import replace
 from operator import itemgetter
 from typing import Annotated
 
-import msgspec
 from fastapi import Query, Response
 
 from cuesta.api.change_views import describe_result
@@ -21,7 +20,7 @@ from cuesta.api.herd_views import (
     read_herds,
 )
 from cuesta.api.operations import Operation
-from cuesta.api.paging import Cursor, Limit, build_page
+from cuesta.api.paging import Cursor, Limit, build_page, encode_response
 from cuesta.api.route_class import create_router
 from cuesta.domain.regrouping import Regrouping
 from cuesta.domain.state import EditDraft, HerdNotFoundError
@@ -60,7 +59,7 @@ async def list_herds(
     limit = min(limit, MAX_EDIT_PAGE_SIZE)
     records = await read_herds(context, ranch_id, move_limit, after=cursor, limit=limit + 1)
     items = await describe_herds(context, ranch_id, records)
-    return _encode_response(dict(build_page(items, limit, itemgetter("id"))))
+    return encode_response(dict(build_page(items, limit, itemgetter("id"))))
 
 
 @router.get("/herds/{herd_id}", response_model=Herd)
@@ -69,7 +68,7 @@ async def get_herd(
 ) -> Response:
     records = await read_herds(context, ranch_id, move_limit, herd_id=herd_id)
     [herd] = await describe_herds(context, ranch_id, records)
-    return _encode_response(herd)
+    return encode_response(herd)
 
 
 @router.post("/herds", status_code=201, responses={200: {"model": ChangeResult}})
@@ -142,10 +141,6 @@ async def put_plan(operation: Operation, herd_id: ResourceId, request: PlanReque
     with suppress(HerdNotFoundError):
         return SavedPlan(**dict(await get_plan(context, ranch_id, present_id)) | result)
     return SavedPlan(herd_id=herd_id, version=0, current_edit=None, moves=[], stored_until=None, **result)
-
-
-def _encode_response(value: object) -> Response:
-    return Response(msgspec.json.encode(value), media_type="application/json")
 
 
 def _convert_outcome(outcome: Outcome) -> ChangeResult:

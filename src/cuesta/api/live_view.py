@@ -27,7 +27,7 @@ class RanchView(Struct, frozen=True):
     time: float
     estimates: dict[int, Estimate | None]  # The key is the requested version.
     gateway_loads: list[GatewayLoad]  # This is filled only if no version was requested.
-    # This covers all versions, and is set only if no version was requested.
+    # This covers all versions, and is set only `with_completion`.
     completion_time: float | None = None
     trace: DeliveryTrace | None = None  # The trace is set only if it was requested.
     moved_collar_count: int | None = None  # This is set only during a move between networks.
@@ -53,7 +53,9 @@ class NodeView(Struct, frozen=True):
 
 
 class LiveView(Protocol):
-    async def get_ranch(self, ranch_id: str, versions: Sequence[int] = ()) -> RanchView | None:
+    async def get_ranch(
+        self, ranch_id: str, versions: Sequence[int] = (), with_completion: bool = False
+    ) -> RanchView | None:
         """Ask the ranch's owner. Given `versions`, the owner first loads the ranch's latest changes."""
 
     async def estimate_proposal(self, ranch_id: str, proposal: Proposal) -> Estimate | None: ...

@@ -3,12 +3,18 @@
 from collections.abc import Callable
 from typing import Annotated
 
-from fastapi import Query
+import msgspec
+from fastapi import Query, Response
 
 from cuesta.schema.base import MAX_PAGE_SIZE, ItemT, Name, Page
 
 Limit = Annotated[int, Query(ge=1, le=MAX_PAGE_SIZE)]
 Cursor = Annotated[Name | None, Query(description="The `next_cursor` of the previous page.")]
+
+
+def encode_response(value: object) -> Response:
+    """Skip the validation of a large body, whose parts can also be `msgspec.Raw`."""
+    return Response(msgspec.json.encode(value), media_type="application/json")
 
 
 def build_page(items: list[ItemT], limit: int, get_key: Callable[[ItemT], object]) -> Page[ItemT]:

@@ -1,7 +1,9 @@
 """Converts every failure of a request to RFC 9457 problem details."""
 
+import asyncio
 import errno
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from http import HTTPStatus
 from typing import Any, TypeVar
 
@@ -23,6 +25,7 @@ logger = structlog.get_logger()
 PROBLEM_MEDIA_TYPE = "application/problem+json"
 
 # A failed attempt is cheap, and a short interval resumes edits as soon as a failover ends.
+_PROBE_TIMEOUT_S = 0.4  # The load balancer waits for a second longer than the database's timeout.
 _UNAVAILABLE_RETRY_AFTER_S = 1
 _EXHAUSTION_ERRNOS = {errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EAGAIN, errno.ENOSPC, errno.EDQUOT}
 
@@ -91,8 +94,25 @@ def add_problem_handlers(app: FastAPI) -> None:
         app.add_exception_handler(error_type, _build_response)
 
 
+async def _explain_slow_read(request: Request, error: Exception) -> ProblemError | None:
+    """A read can exceed its timeout through its own size, while the database works."""
+    is_timeout = isinstance(error, errors.StoreUnavailableError) and isinstance(error.__cause__, TimeoutError)
+    with suppress(TimeoutError):
+        async with asyncio.timeout(_PROBE_TIMEOUT_S):
+            if (
+                is_timeout
+                and request.method == "GET"
+                and await request.app.state.context.database.can_commit()
+            ):
+                detail = "the database is available, but this read exceeded its timeout; request less at once"
+                return ProblemError(
+                    503, "read_timeout", detail, {"Retry-After": str(_UNAVAILABLE_RETRY_AFTER_S)}
+                )
+    return None
+
+
 async def _build_response(request: Request, error: Exception) -> Response:
-    failure = convert_error(error)
+    failure = await _explain_slow_read(request, error) or convert_error(error)
     return Response(
         failure.problem.model_dump_json(), failure.status_code, failure.headers, PROBLEM_MEDIA_TYPE
     )

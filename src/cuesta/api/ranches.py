@@ -10,7 +10,7 @@ from cuesta.api.access import STAFF_ONLY, StaffCaller, check_role, has_role
 from cuesta.api.attempts import KeyedAttempt
 from cuesta.api.context import Context
 from cuesta.api.local_times import list_utc_offsets
-from cuesta.api.paging import Cursor, Limit, build_page
+from cuesta.api.paging import Cursor, Limit
 from cuesta.api.route_class import RANCH_PATH, create_router
 from cuesta.schema.base import DEFAULT_PAGE_SIZE, Page, RanchId
 from cuesta.schema.ranches import Node, Ranch, RanchDetail, RanchRequest
@@ -50,7 +50,7 @@ async def put_ranch(
         ends_move,
     ):
         response.status_code = 201
-    return _convert_ranch(await get_ranch_summary(context.database, ranch_id, context.clock))
+    return convert_ranch(await get_ranch_summary(context.database, ranch_id, context.clock))
 
 
 @router.get(RANCH_PATH)
@@ -65,15 +65,19 @@ async def get_ranch(context: Context, ranch_id: RanchId) -> RanchDetail:
             "moved_collar_count": view.moved_collar_count,
             "wrong_region_collar_count": view.wrong_region_collar_count,
         }
-    return RanchDetail.model_validate(dict(_convert_ranch(summary)) | details)
+    return RanchDetail.model_validate(dict(convert_ranch(summary)) | details)
 
 
 @router.get("/ranches", dependencies=STAFF_ONLY)
 async def list_ranches(
     context: Context, cursor: Cursor = None, limit: Limit = DEFAULT_PAGE_SIZE
 ) -> Page[Ranch]:
-    summaries = await list_ranch_summaries(context.database, context.clock, after=cursor, limit=limit + 1)
-    return build_page([_convert_ranch(summary) for summary in summaries], limit, lambda ranch: ranch.id)
+    """List the ranches with exact counts. A page ends early once it has counted 50,000 collars."""
+    summaries, has_more = await list_ranch_summaries(
+        context.database, context.clock, after=cursor, limit=limit
+    )
+    next_cursor = summaries[-1].ranch_id if has_more else None
+    return Page(items=list(map(convert_ranch, summaries)), next_cursor=next_cursor)
 
 
 @router.get("/nodes", dependencies=STAFF_ONLY)
@@ -83,5 +87,5 @@ async def list_nodes(context: Context) -> Page[Node]:
     )
 
 
-def _convert_ranch(summary: RanchSummary) -> Ranch:
+def convert_ranch(summary: RanchSummary) -> Ranch:
     return Ranch(id=summary.ranch_id, **asdict(summary))

@@ -23,7 +23,19 @@ class RanchDelay(Ranch):
     gateway_name: str | None = Field(description="Its name, or else its id.")
 
 
+class DawnTotals(ResponseModel):
+    """These include the ranches that `limit` or `search` leaves out."""
+
+    ranch_count: int
+    unsummarized_count: int = Field(description="New ranches of a large fleet, which are not counted yet.")
+    collar_count: int
+    queue_length: int
+    silent_gateway_count: int
+
+
 class Dawn(ResponseModel):
     time: datetime
+    summarized_at: datetime | None = Field(description="When the oldest ranch's figures were counted.")
+    totals: DawnTotals
     ranches: list[RanchDelay] = Field(description="The last to finish is first.")
     gateways: list[GatewayLoad]

@@ -19,6 +19,14 @@ from tests.promise_check.checker.rules import (
 )
 
 RANCH_RULE_MODULES = (requests, plans, delivery, status, escapes, events, proofs)
+# The pushed view must meet these too, with each message taken as a read of the collars and of the herds.
+VIEW_RULES = (
+    plans.check_herd_plans,
+    plans.check_memberships,
+    plans.check_readiness,
+    escapes.check_shown_escapes,
+    escapes.check_shown_returns,
+)
 
 
 @dataclass
@@ -40,6 +48,9 @@ def evaluate_rules(records):
     subjects = [("cluster", by_kind, list_rules(cluster))]
     for ranch_id in (record["ranch_id"] for record in by_kind["ranch"]):
         subjects.append((ranch_id, RanchHistory(by_ranch[ranch_id]), list_rules(*RANCH_RULE_MODULES)))
+        view = RanchHistory(by_ranch[ranch_id])
+        view.records.update(collars=view.records["view_collars"], herds=view.records["view_herds"])
+        subjects.append((f"view of {ranch_id}", view, [*list_rules(status), *VIEW_RULES]))
     results = {}
     for subject_name, subject, rules in subjects:
         for rule in rules:

@@ -7,6 +7,7 @@ import time
 import urllib.request
 
 from tests.reproductions.support.responses import OPENER
+from tests.support.views import RanchCopy
 
 
 def poll_status(client):
@@ -40,13 +41,44 @@ def stream_events(client):
                 headers["Last-Event-ID"] = message["id"]
 
 
+def follow_view(client):
+    """Record the whole copy after each message. Each stream is short, so that it often changes its node."""
+    copy = RanchCopy()
+    while not client.run.are_collars_stopped.wait(0.2):
+        deadline = time.time() + client.generator.uniform(0, 20)
+        url, token = client.choose_url(), client.ranch.cluster.admin_token
+        copy.herds.clear()
+        for read_at, update in receive_updates(url, token, client.ranch.ranch_id, copy.cursor):
+            copy.apply_update(update)
+            client.write_record("view_collars", sent_at=read_at, items=list(copy.collars.values()))
+            client.write_record("view_herds", sent_at=read_at, items=list(copy.herds.values()))
+            if time.time() > deadline or client.run.are_collars_stopped.is_set():
+                break
+
+
+def receive_updates(url, token, ranch_id, cursor=""):
+    """Yield each message of one view stream, with the time after which it claims to have been read."""
+    request = urllib.request.Request(
+        f"{url}/v1/ranches/{ranch_id}/view/stream?duration_s=600&cursor={cursor}",
+        headers={"Authorization": f"Bearer {token}"},
+    )
+    sent_at = time.time()
+    with (
+        contextlib.suppress(OSError, http.client.HTTPException),
+        OPENER.open(request, timeout=12) as response,
+    ):
+        for message in parse_messages(response):
+            update = json.loads(message["data"])
+            yield sent_at + update["elapsed_s"], update
+
+
 def parse_messages(lines):
-    """Yield the fields of each complete server-sent event that has an id."""
+    """Yield the fields of each complete server-sent event that has data."""
     fields = {}
     for line in lines:
         name, _, value = line.decode().rstrip("\n").partition(": ")
         fields[name] = value
         if line == b"\n":
-            if "id" in fields:
+            if "data" in fields:
                 yield fields
             fields = {}

@@ -7,7 +7,7 @@ from tests.promise_check.recorder.collars import CollarRunner
 from tests.promise_check.recorder.deployment import start_deployment
 from tests.promise_check.recorder.farmer import MAX_SCHEDULE_DELAY_S, Farmer
 from tests.promise_check.recorder.faults import inject_faults
-from tests.promise_check.recorder.readers import poll_events, poll_status, stream_events
+from tests.promise_check.recorder.readers import follow_view, poll_events, poll_status, stream_events
 from tests.promise_check.recorder.revocation import revoke_tokens
 from tests.promise_check.recorder.run import Run
 from tests.promise_check.records import RecordWriter
@@ -82,7 +82,7 @@ def start_ranch(run, index):
     client = RanchClient(run, ranch, f"{index} farmer")
     members = {item["dev_eui"]: item["herd_id"] for item in ranch.call_api("GET", "/collars")["items"]}
     client.write_record("ranch", members=members, event_types=destination["event_types"], is_lossy=is_lossy)
-    for function in (poll_status, poll_events, stream_events):
+    for function in (poll_status, follow_view, poll_events, stream_events):
         run.start_thread(function, RanchClient(run, ranch, f"{index} {function.__name__}"))
     for collar_index, animal in enumerate(ranch.animals):
         collar_client = RanchClient(run, ranch, f"{index} collar {collar_index}")

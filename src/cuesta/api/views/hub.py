@@ -7,6 +7,7 @@ turns, whose interval grows with the number of views up to a limit.
 import asyncio
 import random
 import time
+from dataclasses import replace
 from typing import NamedTuple
 
 from cuesta.api.context import ApiContext
@@ -14,6 +15,7 @@ from cuesta.api.views import reads
 from cuesta.api.views.ranch import WatchedRanch
 from cuesta.api.views.subscribers import HEARTBEAT_INTERVAL_S, Subscriber
 from cuesta.storage.collars.change_feed import Snapshot
+from cuesta.storage.connection.admission import WorkClass
 from cuesta.storage.errors import RequestError
 
 TICK_INTERVAL_S = 0.5
@@ -37,6 +39,8 @@ _ASSESSMENT_PACE = _Pace(1, 2, 300)  # This applies to the warnings of a herd wh
 class ViewHub:
     def __init__(self, context: ApiContext) -> None:
         self._context = context
+        # Ticks get a connection before the reads that can wait.
+        self._read_context = replace(context, database=context.database.create_view(WorkClass.READ))
         self._views: dict[str, WatchedRanch] = {}
         self._weight = 0.0
         self._snapshot: Snapshot | None = None
@@ -86,7 +90,7 @@ class ViewHub:
             for view in due_views:
                 view.report_at = self._draw_due_time(_REPORT_PACE)
             if due_views:
-                self._reports = self._context.tasks.start(reads.fetch_reports(self._context, due_views))
+                self._reports = self._context.tasks.start(reads.fetch_reports(self._read_context, due_views))
 
     def _drop_unwatched_views(self) -> None:
         now = time.monotonic()
@@ -111,7 +115,7 @@ class ViewHub:
     async def _reload_view(self, view: WatchedRanch) -> None:
         try:
             assessed_before = time.monotonic() - self._compute_interval_s(_ASSESSMENT_PACE)
-            await reads.reload_view(self._context, view, assessed_before)
+            await reads.reload_view(self._read_context, view, assessed_before)
         except Exception as error:
             view.is_stale = True
             for subscriber in view.newcomers + view.subscribers:
@@ -122,7 +126,7 @@ class ViewHub:
         finally:
             view.is_reloading = False
             view.sweep_at = self._draw_due_time(_SWEEP_PACE)
-            view.report_at = self._draw_due_time(_REPORT_PACE)
+            view.report_at = min(view.report_at, self._draw_due_time(_REPORT_PACE))
             self._reloads.discard(asyncio.current_task())
         self._start_reloads()
 

@@ -123,7 +123,9 @@ async def _encode_pushed_collars(view: WatchedRanch, collars: Sequence[Collar]) 
 async def reload_view(context: ApiContext, view: WatchedRanch, assessed_before: float) -> None:
     """Bring `view` and its newcomers up to one snapshot. Reassess the herds from before `assessed_before`."""
     ranch_id, newcomers = view.ranch_id, list(view.newcomers)
-    gateways = (await _encode_gateways(context, [ranch_id]))[ranch_id]
+    gateways = (view.next_report or view.report).gateways
+    if view.mark is None:
+        gateways = (await _encode_gateways(context, [ranch_id]))[ranch_id]
     started_at = time.monotonic()
     async with context.read_ranch(ranch_id, BULK_TIMEOUT_S, reuses_plans=True) as ranch:
         own_position = Position(view.checkpoint)
@@ -133,8 +135,10 @@ async def reload_view(context: ApiContext, view: WatchedRanch, assessed_before: 
         }
         changes = missed[own_position]
         mark = (await fetch_ranch_marks(ranch.connection, [ranch_id]))[ranch_id]
-        state = await load_plans(ranch, with_collars=False)
-        plans = split_plans(state, await fetch_last_changes(ranch, state.herds))
+        plans = {herd_id: herd.plan for herd_id, herd in view.herds.items()}
+        if mark != view.mark or changes.is_reset or not view.has_plans_of(changes.collars):
+            state = await load_plans(ranch, with_collars=False)
+            plans = split_plans(state, await fetch_last_changes(ranch, state.herds))
         herd_ids = _select_assessed_herds(view, mark, plans, changes, assessed_before)
         records = await fetch_herd_records(ranch, herd_ids, move_limit=1) if herd_ids else []
         grants = collect_grants([*view.subscribers, *newcomers])
@@ -147,6 +151,8 @@ async def reload_view(context: ApiContext, view: WatchedRanch, assessed_before: 
         position: _describe_changes(missed[position], await encode_collars(missed[position].collars))
         for position in {each.position for each in newcomers}
     }
+    if view.mark and (newcomers or mark != view.mark or view.next_report):
+        view.report_at = 0  # Reading the gateways here would delay the statuses of a large ranch.
     view.next_report = None
     update |= view.apply_report(OwnerReport(gateways, estimates))
     update |= view.apply_plans(mark, reading.now, plans, records)
@@ -198,8 +204,10 @@ async def fetch_reports(context: ApiContext, views: Sequence[WatchedRanch]) -> N
         )
     )
     for view, reload_count, estimate in zip(views, reload_counts, estimates, strict=True):
-        if view.reload_count == reload_count and not view.is_reloading:
-            view.next_report = OwnerReport(gateways[view.ranch_id], estimate)
+        is_current = view.reload_count == reload_count
+        view.next_report = OwnerReport(
+            gateways[view.ranch_id], estimate if is_current else view.report.estimates
+        )
 
 
 async def _encode_gateways(context: ApiContext, ranch_ids: Sequence[str]) -> dict[str, Raw]:

@@ -63,8 +63,12 @@ async def print_dawn(session: Session) -> None:
         print_table(
             ["Ranch", "Waiting", "Remaining", "Done at", "Cause"], map(_build_dawn_row, waiting_ranches)
         )
-    collar_count = sum(ranch.queue_length for ranch in dawn.ranches)
-    all_ranches = format_count(len(dawn.ranches), "ranch", "ranches")
+    collar_count = dawn.totals.queue_length
+    if count := dawn.totals.unsummarized_count:
+        print_warning(f"not counted yet: {format_count(count, 'ranch', 'ranches')}; repeat the command")
+    if dawn.summarized_at and (age_s := (dawn.time - dawn.summarized_at).total_seconds()) > 60:
+        print_warning(f"the oldest figures are {age_s:.0f} s old; repeat the command for newer ones")
+    all_ranches = format_count(dawn.totals.ranch_count, "ranch", "ranches")
     print(f"Collars waiting: {collar_count:,}, in {len(waiting_ranches):,} of {all_ranches}.")
 
 

@@ -47,6 +47,7 @@ class RanchQuery(Struct, frozen=True):
     versions: list[int]  # The owner estimates these versions.
     proposal: Proposal | None = None  # The proposal's estimate is returned as that of version 0.
     traced_dev_eui: str | None = None
+    with_completion: bool = False
 
 
 class OwnerView:
@@ -66,8 +67,12 @@ class OwnerView:
         self._peers = peers
         self._get_own_status = get_own_status
 
-    async def get_ranch(self, ranch_id: str, versions: Sequence[int] = ()) -> RanchView | None:
-        return await self._ask_owner(RanchQuery(ranch_id, max(versions, default=0), list(versions)))
+    async def get_ranch(
+        self, ranch_id: str, versions: Sequence[int] = (), with_completion: bool = False
+    ) -> RanchView | None:
+        return await self._ask_owner(
+            RanchQuery(ranch_id, max(versions, default=0), list(versions), with_completion=with_completion)
+        )
 
     async def estimate_proposal(self, ranch_id: str, proposal: Proposal) -> Estimate | None:
         view = await self._ask_owner(RanchQuery(ranch_id, 0, [], proposal))
@@ -163,7 +168,7 @@ class OwnerView:
             time=now,
             estimates=estimates,
             gateway_loads=[] if query.min_version else reconciler.get_gateway_loads(now),
-            completion_time=None if query.min_version else reconciler.estimate_last_completion(now),
+            completion_time=reconciler.estimate_last_completion(now) if query.with_completion else None,
             moved_collar_count=len(reconciler.moved_dev_euis) if ranch.previous_network else None,
             wrong_region_collar_count=len(reconciler.wrong_region_dev_euis),
         )

@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 
 from starlette.types import Message, Receive, Scope, Send
 
-from cuesta.api import stalled_writes
+from cuesta.api import ranch_delays, stalled_writes
 from cuesta.node.node import Node
 from cuesta.node.ranches.owner_view import CPUS_PROCEDURE, PREDICTION_PROCEDURE, list_cpus
 from cuesta.node.workers.channel import Channel, ChannelError
@@ -123,6 +123,9 @@ class _Worker:
     async def prune_status_log(self) -> None:
         await (await self._open_channel()).call("prune_status_log")
 
+    async def renew_overviews(self) -> None:
+        await (await self._open_channel()).call("renew_overviews", self._node.clock.offset_bounds_s)
+
     async def receive_message(self, request_id: int) -> Message:
         request = self._requests.get(request_id)
         if request and request.unread_messages:
@@ -221,6 +224,10 @@ class WorkerPool:
             self._node.tasks.start_periodic(worker.check_api_worker, HEALTH_CHECK_INTERVAL_S)
         self._node.tasks.start_periodic(self._check_stream_worker, HEALTH_CHECK_INTERVAL_S)
         self._node.tasks.start_periodic(self._bulk_worker.prune_status_log, status_log.RETENTION_S)
+        if self._interactive_workers:
+            self._node.tasks.start_periodic(
+                self._bulk_worker.renew_overviews, ranch_delays.RENEWAL_INTERVAL_S
+            )
 
     def end_streams(self) -> None:
         self._stream_worker.stop_process()

@@ -13,6 +13,7 @@ from typing import Any, cast
 import uvloop
 from starlette.types import Message, Scope
 
+from cuesta.api import ranch_delays
 from cuesta.api.app import create_app
 from cuesta.api.context import ApiContext, classify_request
 from cuesta.api.live_view import LiveView
@@ -69,6 +70,7 @@ class ApiWorker:
                 self.send_notifications,
                 self.prune_status_log,
                 self.predict_cell,
+                self.renew_overviews,
             ]
         )
         pool_size = WORKER_POOL_SIZE if settings.api_worker_count else SOLE_WORKER_POOL_SIZE
@@ -137,6 +139,11 @@ class ApiWorker:
     async def predict_cell(self, cell: bytes) -> bytes:
         context: ApiContext = self._app.state.context
         return await context.prediction_processes.predict_cell(cell)
+
+    async def renew_overviews(self, clock_offset_bounds_s: tuple[float, float]) -> None:
+        self._clock.offset_bounds_s = clock_offset_bounds_s
+        with suppress(StoreUnavailableError):
+            await ranch_delays.renew_overviews(self._app.state.context)
 
     async def handle_request(
         self, request_id: int, scope: Scope, clock_offset_bounds_s: tuple[float, float]

@@ -148,7 +148,7 @@ async def _list_tables(connection: Connection) -> dict[str, list[str]]:
             SELECT confrelid::regclass::text FROM pg_constraint WHERE conrelid = c.oid AND contype = 'f'
         ) FROM pg_class c
         WHERE relnamespace = to_regnamespace(current_schema()) AND relkind = 'r'
-            AND relname NOT IN ('schema_migrations', 'nodes', 'placement', 'status_log')
+            AND relname NOT IN ('schema_migrations', 'nodes', 'placement', 'status_log', 'ranch_overviews')
         ORDER BY oid
         """
     )
@@ -196,7 +196,9 @@ async def _replace_tables(connection: Connection, archive: ZipFile) -> None:
     tables = list(TopologicalSorter(references).static_order())
     for table in reversed(tables):
         await connection.execute(f"DELETE FROM {table}")  # TRUNCATE would empty the snapshots of readers.
+    await connection.execute("SET LOCAL cuesta.is_copying_backup = on")  # Triggers then derive no rows.
     for table in tables:
         with archive.open(f"{table}.tsv") as member:
             await connection.copy_to_table(table, source=cast(BinaryIO, member))
+    await connection.execute("RESET cuesta.is_copying_backup")
     await connection.execute(f"ANALYZE {', '.join(tables)}")

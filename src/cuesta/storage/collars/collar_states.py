@@ -1,5 +1,6 @@
 """Reads the facts about collars from which `cuesta.domain.status` derives their status."""
 
+import itertools
 from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
@@ -252,26 +253,55 @@ async def list_collars(
     condition = """
         dev_eui > $3 AND (retired_at IS NULL OR $4) AND (herd_id = $5 OR $5 IS NULL) AND ($6::text IS NULL
             OR strpos(build_ear_tag_key(concat(animal_id, dev_eui)), build_ear_tag_key($6)) > 0
-        ) ORDER BY dev_eui LIMIT $7
-    """
-    text = remove_separators(search or "")
-    batch_size = BATCH_SIZE if only_unconfirmed or only_unreachable else min(limit, BATCH_SIZE)
-    collars: list[Collar] = []
-    while len(collars) < limit:
-        batch = await select_collars(
-            ranch, condition, after or "", include_retired, herd_id, search, batch_size
         )
+    """
+    arguments = include_retired, herd_id, search
+    selected = None
+    if only_unconfirmed or only_unreachable:
+        selected = sorted(
+            dev_eui
+            for facts, due_version, dev_euis in await _group_collars(
+                ranch, condition, after or "", *arguments
+            )
+            if not (only_unconfirmed and get_collar_readiness(facts, due_version) == "ready")
+            and (not only_unreachable or facts.is_unreachable)
+            for dev_eui in dev_euis
+        )
+    text = remove_separators(search or "")
+    batch_size = min(limit, BATCH_SIZE)
+    collars: list[Collar] = []
+    for start in itertools.count(0, batch_size):
+        if selected is None:
+            query = f"{condition} ORDER BY dev_eui LIMIT $7"
+            batch = await select_collars(ranch, query, after or "", *arguments, batch_size)
+        else:
+            query = "dev_eui = ANY ($3) ORDER BY dev_eui"
+            batch = await select_collars(ranch, query, selected[start : start + batch_size])
         collars += (
             collar
             for collar in batch
-            if not (only_unconfirmed and collar.has_due_fence)
-            and (not only_unreachable or collar.facts.is_unreachable)
-            and (text in collar.dev_eui.lower() or text in remove_separators(collar.animal_id or ""))
+            if text in collar.dev_eui.lower() or text in remove_separators(collar.animal_id or "")
         )
-        if len(batch) < batch_size:
+        if len(batch) < batch_size or len(collars) >= limit:
             break
         after = batch[-1].dev_eui
     return collars[:limit]
+
+
+async def _group_collars(
+    ranch: RanchSnapshot, condition: str, *arguments: object
+) -> list[tuple[CollarFacts, int, list[str]]]:
+    """Return the facts, the due version and the DevEUIs of each group of equal collars."""
+    query = f"""
+        SELECT {FACT_NAMES}, array_agg(dev_eui),
+            coalesce((SELECT versions[1] FROM cohorts WHERE cohort_id = facts.cohort_id), desired_version)
+        FROM (
+            SELECT dev_eui, cohort_id, {FACT_COLUMNS} FROM collars c LEFT JOIN contacts USING (dev_eui)
+            WHERE c.ranch_id = $1 AND {condition}
+        ) AS facts GROUP BY cohort_id, {FACT_NAMES}
+    """
+    rows = await ranch.connection.fetch(query, ranch.ranch_id, ranch.now, *arguments)
+    return [(CollarFacts._make(row[:-2]), row[-1], row[-2]) for row in rows]
 
 
 async def find_ranch_ids(database: Database, dev_euis: Sequence[str]) -> dict[str, str]:

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 from cuesta.domain.ear_tags import normalize_ear_tag
 from cuesta.event_types import EventType
 from cuesta.storage.connection.database import Connection, Database
-from cuesta.storage.cooperative.search import build_ear_tag_pattern, extract_dev_eui_part
+from cuesta.storage.cooperative.search import build_ear_tag_pattern, extract_dev_eui_part, find_candidates
 
 NUMBERING_BATCH_SIZE = 5000
 _LOCK_KEY = "hashtext('event stream')"
@@ -113,5 +113,4 @@ async def _search_animals(
     if not text:
         return None, "", None
     parts = build_ear_tag_pattern(text), extract_dev_eui_part(text)
-    query = "SELECT DISTINCT dev_eui FROM periods WHERE animal_id ~ $1 OR strpos(dev_eui, $2) > 0"
-    return [row["dev_eui"] for row in await connection.fetch(query, *parts)], *parts
+    return await find_candidates(connection, text), *parts

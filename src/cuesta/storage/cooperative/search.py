@@ -4,27 +4,61 @@ import re
 from typing import Any
 
 from cuesta.domain.ear_tags import SEPARATORS_PATTERN, remove_separators
-from cuesta.storage.connection.database import Database
+from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
 _NORMALIZED_EAR_TAG = r"lower(regexp_replace(animal_id, '\s', '', 'g'))"
+
+
+# An entry is "deveui:eartag ", in the form of `build_ear_tag_key`.
+_PART = "$2::text || build_ear_tag_key($1) || $3::text"
+_SELECT_CANDIDATES = f"""
+    SELECT upper(left(entry, 16))
+    FROM name_blocks, unnest(string_to_array(rtrim(names), ' ')) AS entry
+    WHERE strpos(names, {_PART}) > 0 AND strpos(entry || ' ', {_PART}) > 0 LIMIT $4
+"""
+_CANDIDATE_FACTOR = 8
+
+
+async def find_candidates(connection: Connection, text: str, limit: int | None = None) -> list[str]:
+    """Return the DevEUIs that contain `text`, or have had an ear tag that can. Some may not match."""
+    return [row[0] for row in await connection.fetch(_SELECT_CANDIDATES, text, "", "", limit)]
 
 
 async def search_collars(database: Database, text: str, limit: int) -> list[dict[str, Any]]:
     """Return the collars whose DevEUI, or present or former ear tag, contains `text`.
 
     Whole ear tags come first, and retired collars and former ear tags last. Case and separators are ignored.
+    If far more than `limit` match, the others are chosen from the earliest registered ones.
     """
+    candidate_limit = max(limit * _CANDIDATE_FACTOR, 1000)
+    async with database.read() as connection:
+        while True:
+            candidates = await find_candidates(connection, text, candidate_limit)
+            if len(candidates) < candidate_limit:
+                return await _select_matches(connection, text, candidates, limit)
+            whole = await connection.fetch(_SELECT_CANDIDATES, text, ":", " ", candidate_limit)
+            matches = await _select_matches(
+                connection, text, [*candidates, *(row[0] for row in whole)], limit
+            )
+            if len(matches) == limit:
+                return matches
+            candidate_limit *= _CANDIDATE_FACTOR
+
+
+async def _select_matches(
+    connection: Connection, text: str, dev_euis: list[str], limit: int
+) -> list[dict[str, Any]]:
     pattern = build_ear_tag_pattern(text)
-    rows = await database.fetch(
+    rows = await connection.fetch(
         f"""
         WITH present AS (
             SELECT dev_eui, animal_id, herd_id, ranch_id, retired_at NOTNULL AS is_retired, false AS is_former
-            FROM collars WHERE animal_id ~ $1 OR strpos(dev_eui, $2) > 0
+            FROM collars WHERE dev_eui = ANY ($5) AND (animal_id ~ $1 OR strpos(dev_eui, $2) > 0)
         ), former AS (
             SELECT DISTINCT ON (ranch_id, {_NORMALIZED_EAR_TAG})
                 dev_eui, animal_id, herd_id, ranch_id, false, true
-            FROM periods WHERE ended_at < 'Infinity' AND animal_id ~ $1
+            FROM periods WHERE dev_eui = ANY ($5) AND ended_at < 'Infinity' AND animal_id ~ $1
                 AND (ranch_id, {_NORMALIZED_EAR_TAG}) NOT IN (
                     SELECT ranch_id, {_NORMALIZED_EAR_TAG} FROM present WHERE animal_id NOTNULL
                 )
@@ -38,6 +72,7 @@ async def search_collars(database: Database, text: str, limit: int) -> list[dict
         extract_dev_eui_part(text),
         f"^{SEPARATORS_PATTERN}{pattern}{SEPARATORS_PATTERN}$",
         limit,
+        dev_euis,
     )
     return [dict(row) for row in rows]
 

@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+from cuesta.storage.collars.collar_states import JOIN_CONTACTS
 from cuesta.storage.connection.database import Database
 from cuesta.storage.gateways.links import SILENCE_S
 from cuesta.storage.ranches.attempts import Attempt, claim_request
@@ -28,8 +29,9 @@ class LinkRecord(GatewayRecord):
 
 _SELECT_LINKS = f"""
     WITH herd_counts AS (
-        SELECT ranch_id, gateway_id, herd_id, count(*) FROM collars JOIN contacts USING (dev_eui)
-        WHERE ranch_id = ANY ($1) AND queued_at IS NOT NULL AND retired_at IS NULL GROUP BY 1, 2, 3
+        SELECT ranch_id, gateway_id, herd_id, count(*) FROM collars c {JOIN_CONTACTS}
+        WHERE ranch_id = ANY ($1) AND queued_at IS NOT NULL AND retired_at IS NULL AND gateway_id NOTNULL
+        GROUP BY 1, 2, 3
     ), pending AS (
         SELECT ranch_id, gateway_id, jsonb_object_agg(herd_id, count) AS counts FROM herd_counts GROUP BY 1, 2
     )
@@ -51,7 +53,7 @@ async def list_links(
 
     Only the staff sees where a gateway has moved since it last heard a ranch.
     """
-    rows = await database.fetch(_SELECT_LINKS, list(times), list(times.values()), is_staff)
+    rows = await database.fetch(_SELECT_LINKS, list(times), list(times.values()), is_staff, reuses_plans=True)
     return [LinkRecord(*row) for row in rows]
 
 

@@ -27,7 +27,8 @@ ON collars FOR EACH ROW WHEN (NEW.revision = OLD.revision) EXECUTE FUNCTION log_
 
 -- A restore resets every view, so its rows need no entry.
 CREATE TRIGGER log_first_status AFTER INSERT ON contacts FOR EACH ROW
-WHEN (current_setting('application_name') <> 'cuesta maintenance') EXECUTE FUNCTION log_contact_status();
+WHEN (current_setting('cuesta.is_copying_backup', true) IS DISTINCT FROM 'on')
+EXECUTE FUNCTION log_contact_status();
 
 -- 1800 is SILENCE_S of domain/status.py.
 CREATE TRIGGER log_status

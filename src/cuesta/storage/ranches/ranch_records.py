@@ -1,5 +1,6 @@
 """Ranches and their settings."""
 
+from collections.abc import Collection
 from dataclasses import dataclass
 
 from cuesta.storage.connection.database import Connection, Database, get_changed_ranch_ids
@@ -101,8 +102,11 @@ async def fetch_ranch(connection: Connection, ranch_id: str) -> RanchRecord:
     return RanchRecord(**row)
 
 
-async def fetch_ranches(connection: Connection, after: str | None, limit: int) -> list[RanchRecord]:
-    rows = await connection.fetch(
-        f"{_SELECT} WHERE ranch_id > $1 ORDER BY ranch_id LIMIT $2", after or "", limit
+async def fetch_ranches(
+    connection: Connection, after: str | None, limit: int | None, ranch_ids: Collection[str] | None = None
+) -> list[RanchRecord]:
+    query = (
+        f"{_SELECT} WHERE ranch_id > $1 AND (ranch_id = ANY ($3) OR $3 IS NULL) ORDER BY ranch_id LIMIT $2"
     )
+    rows = await connection.fetch(query, after or "", limit, ranch_ids)
     return [RanchRecord(**row) for row in rows]

@@ -12,9 +12,11 @@ def list_matching_states(history, read):
                 (parse_time(each["activate_at"]), convert_geometry(each["geometry"]))
                 for each in herd["scheduled_edits"]
             ],
+            herd["scheduled_count"],
         )
         for herd in read["items"]
     }
+    move_limit = 1 if read["kind"] == "view_herds" else None
     start, end = read["sent_at"], read["time"]
     return [
         (state, time)
@@ -26,7 +28,9 @@ def list_matching_states(history, read):
         }
         if shown_plans
         == {
-            key: (state.get_herd_fence(key, time), state.list_pending_moves(key, time)) for key in state.moves
+            key: (state.get_herd_fence(key, time), moves[:move_limit], len(moves))
+            for key in state.moves
+            for moves in [state.list_pending_moves(key, time)]
         }
     ]
 

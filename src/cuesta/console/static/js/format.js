@@ -27,6 +27,12 @@ export function formatPercent(fraction, maximumFractionDigits = 0) {
   return getFormatter(Intl.NumberFormat, { style: "percent", maximumFractionDigits }).format(fraction);
 }
 
+/** Return a function that gives an item's name, followed by its id if another of `items` has that name. */
+export function distinguishNames(items) {
+  const namesakes = Map.groupBy(items, (item) => item.name);
+  return ({ id, name }) => (namesakes.get(name)?.length > 1 && name !== id ? `${name} (${id})` : name);
+}
+
 export function formatDuration(seconds) {
   if (seconds < 60) return `${Math.max(1, Math.round(seconds))} s`;
   if (seconds < 90 * 60) return `${Math.round(seconds / 60)} min`;

@@ -3,7 +3,9 @@
 import { createRandomId } from "./api.js";
 import { createButtonRow, createErrorNotice } from "./components.js";
 import { createElement, setChildren } from "./dom.js";
+import { chooseLanguage, LANGUAGE, LANGUAGE_NAMES, translate } from "./i18n.js";
 import { outbox } from "./outbox.js";
+import { getViewState, saveViewState } from "./router.js";
 
 // A confirmation often appears under the finger that requested it, so it ignores a second tap for this long.
 const CONFIRMATION_DELAY_MS = 800;
@@ -27,8 +29,20 @@ export function createIdField(label, value) {
   return createNameField(label, { name: "id", maxlength: MAX_ID_LENGTH, value });
 }
 
-export function createSearchInput(label, oninput) {
-  return createElement("input", { type: "search", placeholder: label, "aria-label": label, oninput });
+/** Its text returns when the user goes back to the same entry of the browser's history. */
+export function createSearchInput(label, onInput) {
+  function oninput() {
+    saveViewState({ search: input.value });
+    onInput();
+  }
+  const input = createElement("input", { type: "search", placeholder: label, "aria-label": label, oninput });
+  input.value = getViewState().search ?? "";
+  return input;
+}
+
+export function createLanguageField() {
+  const onchange = (event) => chooseLanguage(event.target.value);
+  return createField(translate("Language"), createSelect({ onchange }, Object.entries(LANGUAGE_NAMES), LANGUAGE));
 }
 
 /** Show `field` only while `isShown(value)` holds for `control`. Initially `value` is undefined. */

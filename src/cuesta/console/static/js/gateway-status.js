@@ -1,18 +1,20 @@
 // Gateways as the lists and the maps show them.
 
-import { compareText, formatDuration, joinDetails } from "./format.js";
+import { compareText, distinguishNames, formatDuration, joinDetails } from "./format.js";
 import { translate } from "./i18n.js";
 import { createPoint } from "./map/coordinates.js";
 
 /** Merge the API's items, one for each ranch and gateway. Those that are down come first, then the longest queue. */
 export function mergeGateways(items) {
   const gatewaysById = new Map();
+  const names = new Map(items.map(({ gateway_id: id, name }) => [id, { id, name: name ?? id }]));
+  const getLabel = distinguishNames([...names.values()]);
   for (const item of items) {
     const previous = gatewaysById.get(item.gateway_id) ?? { pendingCount: 0, delayedHerds: [], ranchIds: [] };
     const delayedHerds = item.delayed_herds.map((herd) => ({ ...herd, ranch_id: item.ranch_id }));
     gatewaysById.set(item.gateway_id, {
       ...item,
-      label: item.name ?? item.gateway_id,
+      label: getLabel(names.get(item.gateway_id)),
       point: item.location && createPoint(item.location),
       pendingCount: previous.pendingCount + item.pending_collar_count,
       delayedHerds: [...previous.delayedHerds, ...delayedHerds],

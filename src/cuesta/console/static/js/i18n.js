@@ -1,22 +1,41 @@
 // Translation. The key of a message is its English text, which must be a literal argument of translate(),
 // so that a test can compare the source with the catalogs in locales/.
 
-const LANGUAGES = ["en", "es"];
+export const LANGUAGE_NAMES = { en: "English", es: "Español" };
+const DEFAULT_LOCALES = { en: "en-GB", es: "es-ES" };
+const LANGUAGE_KEY = "cuesta.language";
 const CATALOG_NAMES = ["console", "imports"];
 const CATALOG_TIMEOUT_MS = 15_000;
 
 const getLanguage = (tag) => tag.split("-")[0];
 
-const PREFERRED_LOCALE = navigator.languages.find((tag) => LANGUAGES.includes(getLanguage(tag))) ?? "en-GB";
+const PREFERRED_LOCALE = selectLocale();
 // A farmer who must move a herd is better served in English than by a blank page.
 const CATALOG = await fetchCatalog(getLanguage(PREFERRED_LOCALE)).catch(() => null);
 
-/** This is the browser's first locale with a supported language. Its region selects number and date formats. */
+/** This is the browser's first locale with the chosen language, or with a supported one. Its region selects number and date formats. */
 export const LOCALE = CATALOG ? PREFERRED_LOCALE : "en-GB";
 export const LANGUAGE = getLanguage(PREFERRED_LOCALE);
 
 const NUMBER_FORMAT = new Intl.NumberFormat(LOCALE);
 document.documentElement.lang = getLanguage(LOCALE);
+
+function selectLocale() {
+  let chosen = null;
+  try {
+    chosen = localStorage.getItem(LANGUAGE_KEY);
+  } catch {
+    // The browser blocks storage.
+  }
+  const languages = Object.hasOwn(LANGUAGE_NAMES, chosen) ? [chosen] : Object.keys(LANGUAGE_NAMES);
+  return navigator.languages.find((tag) => languages.includes(getLanguage(tag))) ?? DEFAULT_LOCALES[languages[0]];
+}
+
+/** Modules translate their texts when they load, so the page reloads. */
+export function chooseLanguage(language) {
+  localStorage.setItem(LANGUAGE_KEY, language);
+  location.reload();
+}
 
 async function fetchCatalog(language) {
   async function fetchPart(name) {

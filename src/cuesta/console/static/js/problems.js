@@ -24,6 +24,7 @@ const PROBLEMS = {
   network_error: () => translate("The server cannot be reached. Check your connection."),
   server_unavailable: describeOutage,
   store_unavailable: describeOutage,
+  read_timeout: () => translate("The server is running, but took too long to answer."),
   preempted: describeOutage,
   stale_attempt: describeOutage,
   not_sent: () => translate("Not sent: there was no connection. Nothing has changed."),

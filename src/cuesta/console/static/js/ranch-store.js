@@ -2,7 +2,7 @@
 
 import { CollarCopy } from "./collar-copy.js";
 import { FEATURE_KINDS } from "./feature-kinds.js";
-import { compareText } from "./format.js";
+import { compareText, distinguishNames } from "./format.js";
 import { mergeGateways } from "./gateway-status.js";
 import { loadPens } from "./pens.js";
 import { takePrefetchedResponse } from "./prefetch.js";
@@ -108,7 +108,9 @@ export class RanchStore {
 
   async #loadFeatures() {
     const lists = await Promise.all(Object.values(FEATURE_KINDS).map((kind) => this.#api.listAll([kind.collection])));
-    return lists.flat().sort((left, right) => compareText(left.name, right.name));
+    const addLabels = (features, getLabel = distinguishNames(features)) =>
+      features.map((feature) => ({ ...feature, label: getLabel(feature) }));
+    return lists.flatMap((features) => addLabels(features)).sort((left, right) => compareText(left.name, right.name));
   }
 }
 

@@ -11,3 +11,12 @@ export function parseRoute() {
     return []; // A malformed escape leads to the start page.
   }
 }
+
+/** Return what the view has saved in this entry of the browser's history, such as its filters. */
+export function getViewState() {
+  return history.state?.view ?? {};
+}
+
+export function saveViewState(fields) {
+  history.replaceState({ ...history.state, view: { ...getViewState(), ...fields } }, "");
+}

@@ -4,6 +4,9 @@ import { formatArea, formatDateTime, formatDuration, formatNumber, joinDetails }
 import { translate } from "./i18n.js";
 import { getAuthorName } from "./roles.js";
 
+// An estimate can be this old, and a collar that misses a report needs longer.
+const MIN_ESTIMATE_S = 60;
+
 export const UNKNOWN_STATUS = {
   tone: "neutral",
   title: translate("Status unknown"),
@@ -112,7 +115,7 @@ export function describeNextMove(edit, ranch) {
 }
 
 export function describePaddock(paddock) {
-  return joinDetails(paddock.name, formatArea(paddock.area_ha));
+  return joinDetails(paddock.label, formatArea(paddock.area_ha));
 }
 
 /** `record` is an edit or a change. */
@@ -124,9 +127,11 @@ export function describeAuthor(record, ranch) {
 }
 
 export function describeEstimate(estimate) {
-  const [p90, minimum, maximum] = [estimate.p90_s, estimate.last_min_s, estimate.last_max_s].map(
-    formatDuration,
+  const [p90, minimum, maximum] = [estimate.p90_s, estimate.last_min_s, estimate.last_max_s].map((seconds) =>
+    formatDuration(Math.max(seconds, MIN_ESTIMATE_S)),
   );
+  // Nine in ten have confirmed.
+  if (estimate.p90_s < 1) return translate("The last collar within about {maximum}", { maximum });
   return translate("9 in 10 collars in about {p90}, the last in {minimum} to {maximum}", {
     p90,
     minimum,

@@ -58,7 +58,7 @@ def read_sheets(content: bytes, notes: list[Note]) -> list[Sheet]:
                 replace(sheet, name=str(path / (sheet.name or ""))) for sheet in _read_file_sheets(member)
             ]
     if not sheets:
-        raise _create_format_error("a ZIP archive without a table")
+        raise _create_format_error("a ZIP archive without a table", reason="no_table")
     return sheets
 
 
@@ -73,9 +73,9 @@ def _read_file_sheets(content: bytes) -> list[Sheet]:
     )
 
 
-def _create_format_error(name: str) -> InputError:
+def _create_format_error(name: str, **parameters: str) -> InputError:
     message = f"{name} is not a supported format; use CSV, XLSX or The Things Stack's JSON"
-    return InputError("unknown_format", message, name=name)
+    return InputError("unknown_format", message, name=name, **parameters)
 
 
 def _read_device_sheets(text: str) -> list[Sheet]:

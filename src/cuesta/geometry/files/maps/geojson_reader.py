@@ -45,6 +45,7 @@ def read_document_features(document: object, reading: Reading) -> Iterator[Featu
 
 
 def _list_features(document: object) -> list[object]:
+    parameters = {}
     match document:
         case {"type": "Topology"}:
             name = "TopoJSON"
@@ -58,8 +59,12 @@ def _list_features(document: object) -> list[object]:
             return [{"geometry": document}]
         case _:
             name = "JSON other than GeoJSON"
+            parameters["reason"] = "not_geojson"
     raise InputError(
-        "unknown_format", f"{name} is not a supported format; export the map as GeoJSON", name=name
+        "unknown_format",
+        f"{name} is not a supported format; export the map as GeoJSON",
+        name=name,
+        **parameters,
     )
 
 

@@ -39,8 +39,10 @@ export function createDestinationField({ store, map, signal }, herd, markedShape
 
   /** Return the fields of an edit that name the fence. */
   function getFence() {
-    const { paddock } = getChoice();
-    return paddock ? { paddock_id: paddock.id } : { geometry: editor.finish() };
+    const { paddock, geometry } = getChoice();
+    if (paddock) return { paddock_id: paddock.id };
+    const name = geometry && herd.current_edit.paddock_name;
+    return { geometry: editor.finish(), ...(name && { paddock_name: name }) };
   }
 
   handleSelection();

@@ -4,7 +4,7 @@ import { createGatewayShape, mergeGateways } from "../gateway-status.js";
 import { translate } from "../i18n.js";
 import { ShapeMap } from "../map/shape-map.js";
 import { Poller } from "../poller.js";
-import { takePrefetchedResponse } from "../prefetch.js";
+import { DAWN_QUERY, takePrefetchedResponse } from "../prefetch.js";
 import { buildHref } from "../router.js";
 import { COOPERATIVE_ROUTES } from "./routes.js";
 import { createSignOutButton } from "./sign-out.js";
@@ -38,13 +38,24 @@ export function createCooperativePage(session) {
 }
 
 class CooperativeStore {
+  #search = "";
+
   constructor(api, signal, onChange) {
-    this.source = new Poller({ load: () => loadState(api), intervalMs: POLL_INTERVAL_MS, signal, onChange });
+    const load = () => loadState(api, this.#search);
+    this.source = new Poller({ load, intervalMs: POLL_INTERVAL_MS, signal, onChange });
   }
 
-  /** Return { time, ranches, gateways, nodes }, or null before the first load. */
+  /** Return the dawn with `nodes` and `isPartial`, or null before the first load. */
   get state() {
     return this.source.data;
+  }
+
+  /** In a fleet that is not loaded whole, load the ranches that match `text`, until `signal` aborts. */
+  searchRanches(text, signal) {
+    if (!this.state.isPartial || text.trim() === this.#search) return;
+    if (!this.#search) signal?.addEventListener("abort", () => this.searchRanches(""), { once: true });
+    this.#search = text.trim();
+    this.refresh();
   }
 
   getRanchName(ranchId) {
@@ -56,12 +67,13 @@ class CooperativeStore {
   }
 }
 
-async function loadState(api) {
+async function loadState(api, search) {
   const [dawn, nodes] = await Promise.all([
-    takePrefetchedResponse("dawn").then((response) => response ?? api.get(["dawn"])),
+    takePrefetchedResponse("dawn").then((response) => response ?? api.get(["dawn"], { ...DAWN_QUERY, search: search || null })),
     api.listAll(["nodes"]),
   ]);
-  return { ...dawn, gateways: mergeGateways(dawn.gateways), nodes };
+  const isPartial = dawn.totals.ranch_count > DAWN_QUERY.limit;
+  return { ...dawn, isPartial, gateways: mergeGateways(dawn.gateways), nodes };
 }
 
 class CooperativeMap extends ShapeMap {

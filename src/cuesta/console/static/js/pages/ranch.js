@@ -10,7 +10,7 @@ import {
 } from "../components.js";
 import { showDialog } from "../dialogs.js";
 import { createElement } from "../dom.js";
-import { formatNames, formatTime } from "../format.js";
+import { distinguishNames, formatNames, formatTime } from "../format.js";
 import { translate } from "../i18n.js";
 import { RanchMap } from "../map/ranch-map.js";
 import { Poller } from "../poller.js";
@@ -89,8 +89,9 @@ function createLostDeviceBanner({ memberPoller, buildLink }) {
 function createRanchSwitch(identity) {
   if (hasRole(identity, "observer")) return createBackLink(buildHref(), translate("Cooperative"));
   const title = translate("Switch ranch");
-  const createRanchRow = ({ ranch_id: ranchId, ranch_name: name, role }) =>
-    createRow({ href: buildHref("ranches", ranchId), title: name, details: [ROLE_LABELS[role]] });
+  const getTitle = distinguishNames(identity.ranches.map((each) => ({ id: each.ranch_id, name: each.ranch_name })));
+  const createRanchRow = ({ ranch_id: id, ranch_name: name, role }) =>
+    createRow({ href: buildHref("ranches", id), title: getTitle({ id, name }), details: [ROLE_LABELS[role]] });
   const showRanches = () =>
     showDialog(title, (closeDialog) => [
       createList(identity.ranches.filter((each) => each.ranch_id !== identity.ranch_id).map(createRanchRow)),

@@ -2,7 +2,7 @@
 
 import { createButton, createErrorNotice, createHint } from "../components.js";
 import { createElement } from "../dom.js";
-import { createChoice, createForm, createInputField } from "../forms.js";
+import { createChoice, createForm, createInputField, createLanguageField } from "../forms.js";
 import { translate } from "../i18n.js";
 import { createClient, getToken, parseCredential, storeToken } from "../session.js";
 
@@ -41,6 +41,7 @@ export function createSignInPage(onSignedIn, error) {
       createInputField(translate("Access token"), tokenAttributes),
       createChoice({ type: "checkbox", name: "persistent" }, translate("Stay signed in on this device")),
     ),
+    createLanguageField(),
   );
 }
 

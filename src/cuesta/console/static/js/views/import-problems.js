@@ -3,7 +3,7 @@
 import { joinDetails } from "../format.js";
 import { translate } from "../i18n.js";
 
-// The texts are selected by the `reason` parameter of a malformed file.
+// The texts are selected by the `reason` parameter of a malformed or unsupported file.
 const FILE_DEFECTS = {
   extra_values: () => translate("There are more values than columns. Put text in quotation marks."),
   quotation_marks: () => translate("A quotation mark is missing or misplaced."),
@@ -13,6 +13,8 @@ const FILE_DEFECTS = {
   nested_archives: () => translate("The archive has further archives in it. Unpack it first."),
   mismatched_parts: () => translate("The shapefile's parts do not belong together. Export it again."),
   open_geopackage: () => translate("The GeoPackage was copied while open. Close it first, or export a copy."),
+  no_table: () => translate("The archive has no table in it."),
+  not_geojson: () => translate("The file is JSON, but not GeoJSON."),
   duplicate_member: (parameters) => translate("The archive has two files named {name}.", parameters),
 };
 
@@ -21,7 +23,8 @@ const describeUnreadablePositions = () => translate("Its positions cannot be rea
 export const IMPORT_PROBLEMS = {
   empty_file: () => translate("The file is empty."),
   too_large: () => translate("The file is too large or too detailed. Divide it."),
-  unknown_format: (parameters) => translate("This format is not supported: {name}", parameters),
+  unknown_format: (parameters) =>
+    FILE_DEFECTS[parameters.reason]?.() ?? translate("This format is not supported: {name}", parameters),
   malformed_file: (parameters) =>
     joinDetails(
       parameters.line_number && translate("Line {line_number}", parameters),

@@ -2,6 +2,7 @@
 
 import { createFacts, createList, createRow, createSection, createStack } from "../components.js";
 import { formatDateTime } from "../format.js";
+import { createLanguageField } from "../forms.js";
 import { translate } from "../i18n.js";
 import { createSignOutButton } from "../pages/sign-out.js";
 import { describeIdentity, hasRole } from "../roles.js";
@@ -41,6 +42,6 @@ function createMenuView({ session, store, buildLink }, routes) {
     [translate("Access ends"), identity.expires_at && formatDateTime(identity.expires_at, ranch)],
     [translate("Time zone"), ranch.time_zone],
   );
-  const account = createSection(translate("Account"), facts, createSignOutButton(session));
+  const account = createSection(translate("Account"), facts, createLanguageField(), createSignOutButton(session));
   return { element: createStack(createList(rows), account) };
 }

@@ -16,6 +16,7 @@ import { formatAnimalCount, joinDetails, matchesSearch } from "../../format.js";
 import { createFieldRow, createSearchInput, createSelect } from "../../forms.js";
 import { translate } from "../../i18n.js";
 import { locateCollar } from "../../map/coordinates.js";
+import { getViewState, saveViewState } from "../../router.js";
 import { getAnimalName } from "../../status.js";
 import { promptForHerd } from "./animal-actions.js";
 import { createAnimalList, PAGE_ROW_COUNT } from "./animal-list.js";
@@ -45,10 +46,10 @@ export function createAnimalsView(context, filterName, herdId) {
   const herdSelect = createSelect(
     { "aria-label": translate("Herd"), onchange: selectHerd },
     herdOptions,
-    herdId,
+    getViewState().herdId ?? herdId,
   );
   const content = createStack();
-  let activeFilter = FILTERS.get(filterName) ?? FILTERS.get("all");
+  let activeFilter = FILTERS.get(getViewState().filterName ?? filterName) ?? FILTERS.get("all");
   let rowCount = PAGE_ROW_COUNT;
   let selectedDevEuis = null; // A Set while the user selects.
   const selection = { has: (collar) => selectedDevEuis.has(collar.dev_eui), toggle: toggleAnimal };
@@ -71,12 +72,14 @@ export function createAnimalsView(context, filterName, herdId) {
   }
 
   function selectHerd() {
+    saveViewState({ herdId: herdSelect.value });
     fitMap();
     update();
   }
 
-  function selectFilter(filter) {
-    activeFilter = filter;
+  function selectFilter(name) {
+    saveViewState({ filterName: name });
+    activeFilter = FILTERS.get(name);
     update();
   }
 
@@ -141,10 +144,10 @@ export function createAnimalsView(context, filterName, herdId) {
 }
 
 function createFilterButtons(activeFilter, onSelect) {
-  const buttons = [...FILTERS.values()].map((filter) =>
+  const buttons = [...FILTERS].map(([name, filter]) =>
     createElement(
       "button",
-      { "aria-pressed": String(filter === activeFilter), onclick: () => onSelect(filter) },
+      { "aria-pressed": String(filter === activeFilter), onclick: () => onSelect(name) },
       filter.label,
     ),
   );

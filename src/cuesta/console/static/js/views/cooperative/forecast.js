@@ -13,7 +13,7 @@ import {
   createToneIcon,
 } from "../../components.js";
 import { patchChildren } from "../../dom.js";
-import { compareText, formatAge, formatCollarCount, formatDuration } from "../../format.js";
+import { compareText, distinguishNames, formatAge, formatCollarCount, formatDuration } from "../../format.js";
 import { createField, createForm, createSelect } from "../../forms.js";
 import { translate } from "../../i18n.js";
 import { hasRole } from "../../roles.js";
@@ -56,8 +56,9 @@ export function createForecastView(context) {
     patchChildren(result, createResult(context, poller.data));
   }
 
+  const getRanchLabel = distinguishNames(store.state.ranches);
   const ranchOptions = store.state.ranches
-    .map(({ id, name }) => [id, name])
+    .map((ranch) => [ranch.id, getRanchLabel(ranch)])
     .sort((left, right) => compareText(left[1], right[1]));
   const form = createForm(
     { submitLabel: translate("Run the forecast"), onSubmit: startForecast },

@@ -24,8 +24,9 @@ import { buildHref } from "../../router.js";
 
 const findGateway = (store, gatewayId) => store.state.gateways.find((each) => each.gateway_id === gatewayId);
 
-export function createGatewayView({ session, store, map, buildLink }, gatewayId) {
+export function createGatewayView({ session, store, map, buildLink, signal }, gatewayId) {
   const element = createStack();
+  store.searchRanches?.(gatewayId, signal); // Its ranches need not be among the latest.
   map.fitGeometries([findGateway(store, gatewayId)?.point]);
 
   function update() {

@@ -19,14 +19,18 @@ import { translate } from "../../i18n.js";
 
 const MAX_ROW_COUNT = 50;
 
-export function createGatewaysView({ store, map, buildLink }) {
-  const searchInput = createSearchInput(translate("Search gateways"), update);
+export function createGatewaysView({ store, map, buildLink, signal }) {
+  const searchInput = createSearchInput(translate("Search gateways"), () => {
+    store.searchRanches?.(searchInput.value, signal);
+    update();
+  });
   const results = createStack();
+  store.searchRanches?.(searchInput.value, signal);
   map.fitGeometries(store.state.gateways.map((gateway) => gateway.point));
 
   function update() {
     const { gateways } = store.state;
-    searchInput.hidden = gateways.length <= MAX_ROW_COUNT;
+    searchInput.hidden = gateways.length <= MAX_ROW_COUNT && !store.state.isPartial;
     const matches = gateways.filter((gateway) =>
       matchesSearch(searchInput.value, gateway.label, gateway.gateway_id),
     );
@@ -68,15 +72,15 @@ function createGatewayRow(gateway, buildLink) {
   });
 }
 
-export function createGatewayTile(gateways, href) {
-  const downCount = gateways.filter((gateway) => gateway.is_silent).length;
+export function createGatewayTile(gateways, href, downCount = gateways.filter((each) => each.is_silent).length) {
   const [first] = gateways;
-  const tone = first ? getGatewayTone(first) : "neutral";
+  const downLabels = gateways.filter((each) => each.is_silent).map((each) => each.label);
+  const tone = downCount ? "bad" : first ? getGatewayTone(first) : "neutral";
   return createTile({
     href,
     tone,
     label: downCount ? translate("Gateways down") : translate("Longest queue"),
     value: formatNumber(downCount || (first?.pendingCount ?? 0)),
-    detail: downCount || first?.pendingCount ? first.label : translate("No queue"),
+    detail: downCount ? formatNames(downLabels) : first?.pendingCount ? first.label : translate("No queue"),
   });
 }

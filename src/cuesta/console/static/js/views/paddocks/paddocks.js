@@ -47,10 +47,10 @@ export function createPaddocksView(context) {
 
 function createKindSection({ store, buildLink, canEdit }, kind) {
   const { heading, addLabel, emptyText } = FEATURE_KINDS[kind];
-  const rows = store.listFeatures(kind).map(({ id, name, area_ha: areaHa }) =>
+  const rows = store.listFeatures(kind).map(({ id, label, area_ha: areaHa }) =>
     createRow({
       href: canEdit && buildLink("feature", kind, id),
-      title: name,
+      title: label,
       trailing: areaHa !== null && createRowValue(formatArea(areaHa)),
     }),
   );

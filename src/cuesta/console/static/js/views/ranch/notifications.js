@@ -24,13 +24,12 @@ import {
   createInputField,
   createSelect,
 } from "../../forms.js";
-import { LANGUAGE, translate } from "../../i18n.js";
+import { LANGUAGE, LANGUAGE_NAMES, translate } from "../../i18n.js";
 import { describeIdentity, hasRole } from "../../roles.js";
 
 const PEOPLE_INTERVAL_MS = 30_000;
 const MAX_COUNTED_EVENTS = 1000;
 const SHARED_VALUE = "ranch";
-const LANGUAGE_NAMES = { en: "English", es: "Español" };
 
 export function createNotificationsView(viewContext) {
   const peoplePoller = viewContext.startPoller(() => loadPeople(viewContext), PEOPLE_INTERVAL_MS);
