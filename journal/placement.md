@@ -43,3 +43,16 @@ Its probe ranches got no enqueue for 3.3 to 3.6 s, and no edit was saved for 6.4
 had no violation, and every collar ended correct. But 8% of all webhooks got 503, from the first second on.
 The ingress's log names one node, whose host also had the database primary and the network's tunnel. Balancing assumes equal capacities,
 so it did not relieve that node. Also, no edit was saved for 35 s at the end of the run, [probably because of the client](database-failover.md#the-gap-of-35-s-was-the-clients).
+
+## A slow machine
+
+On [separate machines](three-million-collars.md), 95% of the shed webhooks were one slow machine's. Rates were equal, and an overload discarded all measurements.
+
+| Option | Verdict |
+|---|---|
+| Divide a node's busy time among its cells, and balance that | Not built. From 9,000 to 36,000 uplinks a second, the nodes' time rose by only 35%, so a cell's share predicts nothing. A new node has no figure at all. |
+| A capacity for each node, which falls while it is saturated and its peers are not | Chosen. It is set below the node's present share, so it stops falling while no cell can move, and a wrong rate only costs another step. |
+
+Two of six nodes were confined to one core with three busy loops, at 8,000 uplinks a second. The first rule, 20 points more busy time than the median node, moved 13 cells from them in 50 s, and the shed
+webhooks fell from 17% to between 4% and 8%. It paused whenever the other nodes were busy too, and each step was barely beyond the tolerance. So a node that sheds while most do not now counts as slow by itself, and takes larger steps.
+In the same test, it moved 26 cells between 10 and 20 s after the slowdown. The shed share was 13%, 6% and 0.4% in the first three periods of 10 s, and then none.

@@ -96,7 +96,7 @@ async def test_a_throttled_class_pauses_between_transactions_but_waits_for_no_bl
     assert urgent.done()
     clock.now += 0.1
     queue.release(first.result())
-    for step_s, expected in [(0.2, (False, False)), (0.2, (True, False)), (0.6, (True, True))]:
+    for step_s, expected in [(0.05, (False, False)), (0.1, (True, False)), (0.6, (True, True))]:
         clock.now += step_s
         await run_timers()
         assert (second.done(), third.done()) == expected

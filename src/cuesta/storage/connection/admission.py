@@ -35,7 +35,7 @@ class WorkClass(Enum):
     """
 
     URGENT = _Policy(inf, inf, inf)
-    NORMAL = _Policy(0.080, 0.25, inf)
+    NORMAL = _Policy(0.080, 0.5, inf)
     READ = _Policy(0.060, 0.125, inf)
     BACKGROUND = _Policy(0.040, 0.05, 2)
 
