@@ -37,7 +37,7 @@ _SELECT_SIGNALS = f"""
         EXISTS (SELECT FROM recent WHERE stream_sequence IS NULL),
         EXISTS (
             SELECT FROM refused_receipts r
-            WHERE (SELECT ranch_id FROM collars WHERE dev_eui = r.dev_eui) IN (TABLE held) OFFSET 0
+            WHERE ((SELECT ranch_id FROM collars WHERE dev_eui = r.dev_eui) IN (TABLE held)) IS TRUE
         ),
         ({SELECT_NETWORKS_REVISION})
 """

@@ -56,16 +56,20 @@ _INSERT_RECEIPTS = f"""
             SELECT FROM receipt_blocks WHERE dev_eui = a.dev_eui AND kind = a.kind
                 AND a.version = ANY (versions) OFFSET 0
         ) ORDER BY received_at
-        ON CONFLICT DO NOTHING RETURNING dev_eui, version, kind, received_at
+        ON CONFLICT DO NOTHING RETURNING dev_eui, version, kind
     ), latest AS (
-        SELECT dev_eui, max(i.received_at) AS received_at,
+        SELECT dev_eui, max(received_at) AS received_at,
             array_agg(version) FILTER (WHERE ranch_id = collar_ranch_id) AS versions,
             array_agg(fingerprint) FILTER (WHERE ranch_id = collar_ranch_id) AS fingerprints,
             max(version) FILTER (WHERE kind = 'stored') AS stored,
             max(version) FILTER (WHERE kind = 'confirmed') AS confirmed,
-            (array_agg(i.received_at ORDER BY version DESC) FILTER (WHERE kind = 'confirmed'))[1] AS latest_at
-        FROM inserted i JOIN accepted USING (dev_eui, version, kind)
-        GROUP BY dev_eui
+            (array_agg(received_at ORDER BY version DESC) FILTER (WHERE kind = 'confirmed'))[1] AS latest_at
+        FROM (
+            -- IS TRUE makes this a hash lookup. The planner expects one row, and would compare all pairs.
+            SELECT DISTINCT ON (dev_eui, version, kind) * FROM accepted
+            WHERE ((dev_eui, version, kind) IN (TABLE inserted)) IS TRUE
+            ORDER BY dev_eui, version, kind, received_at
+        ) AS new GROUP BY dev_eui
     ), updated AS (
         UPDATE collars c SET
             stored_version = greatest(stored_version, stored),

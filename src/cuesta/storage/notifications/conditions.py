@@ -79,24 +79,22 @@ _POSTPONE_HANDOVERS = f"""
 
 _CLAIM_DUE_CONDITIONS = f"""
     UPDATE collar_conditions c SET due_at = NULL
-    FROM unnest($1::text[], $2::float8[]) AS times (ranch_id, now), LATERAL (
-        SELECT contact.* FROM (
-            SELECT DISTINCT dev_eui FROM collar_conditions WHERE ranch_id = times.ranch_id AND due_at <= now
-        ) AS due, LATERAL (SELECT * FROM contacts WHERE dev_eui = due.dev_eui OFFSET 0) AS contact
-    ) AS contacts
-    WHERE c.ranch_id = ANY ($1) AND (c.ranch_id, c.dev_eui) = (times.ranch_id, contacts.dev_eui)
-        AND due_at <= now
-        AND (type <> 'animal_not_entered' OR (
+    FROM unnest($1::text[], $2::float8[]) AS times (ranch_id, now)
+    WHERE c.ranch_id = ANY ($1) AND c.ranch_id = times.ranch_id AND due_at <= now AND (
+        SELECT type <> 'animal_not_entered' OR (
             {_HAS_NOT_ENTERED} AND seen_at >= now - {links.SILENCE_S}
             -- A later small report with the stored version has no containment.
             AND (stored_reported_at > reported_at) IS NOT TRUE
-        ))
-    RETURNING c.ranch_id, type, now, c.dev_eui, NULL, jsonb_strip_nulls(jsonb_build_object(
-        'battery_percent', battery_percent,
-        'position', CASE WHEN longitude IS NOT NULL THEN ARRAY[
-            longitude::float8 / {GRID_UNITS_PER_DEGREE}, latitude::float8 / {GRID_UNITS_PER_DEGREE}
-        ] END
-    ))
+        ) FROM contacts WHERE dev_eui = c.dev_eui
+    )
+    RETURNING c.ranch_id, type, now, dev_eui, NULL, (
+        SELECT jsonb_strip_nulls(jsonb_build_object(
+            'battery_percent', battery_percent,
+            'position', CASE WHEN longitude IS NOT NULL THEN ARRAY[
+                longitude::float8 / {GRID_UNITS_PER_DEGREE}, latitude::float8 / {GRID_UNITS_PER_DEGREE}
+            ] END
+        )) FROM contacts WHERE dev_eui = c.dev_eui
+    )
 """
 
 
