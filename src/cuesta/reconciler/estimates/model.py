@@ -94,7 +94,9 @@ def estimate_workloads(
             p90_s = hypot(queue_s * (1 - p90_fraction) / 0.9, p90_wait_s)
             last_s = hypot(LAST_QUEUE_WEIGHT * queue_s, last_wait_s)
         last_s = max(last_s, p90_s)
-        estimates.append(Estimate(p90_s, last_s, RANGE_START * last_s, RANGE_END * last_s))
+        # However soon its burst is, one member can lose a whole cycle.
+        last_max_s = max(RANGE_END * last_s, last_s + bool(workload.burst_delays_s) * IDLE_INTERVAL_S)
+        estimates.append(Estimate(p90_s, last_s, RANGE_START * last_s, last_max_s))
     return estimates
 
 

@@ -8,18 +8,17 @@ from cuesta.reconciler.groups.roster import CYCLE_S
 from cuesta.reconciler.scheduling.expected_uplinks import TRANSFER_INTERVAL_S
 
 _MAX_CYCLE_FAILURE = 0.9
-_LOSS_WEIGHT = 0.3
-_CONGESTION_WEIGHT = 0.7
+_LOSS_WEIGHT = 0.5  # This is fitted in journal/completion-estimate.md.
 _FREE_QUEUE_S = 450.0  # Group frames that their gateways can send within this time do not wait.
 
 
 def estimate_group_completion_s(
     workload: Workload, queue_s: float, delivery_ratio: float, congestion: float, late_fraction: float
 ) -> float:
-    """A member loses a cycle if it misses both first windows, or if its receipts collide."""
+    """A member loses a cycle if it misses both first windows, or if both of its receipts collide."""
     transfer_s = TRANSFER_INTERVAL_S * workload.fragments_per_collar / delivery_ratio**2
     times_s = [delay_s + transfer_s for delay_s in workload.burst_delays_s]
-    cycle_failure = _LOSS_WEIGHT * (1 - delivery_ratio) + _CONGESTION_WEIGHT * congestion
+    cycle_failure = _LOSS_WEIGHT * (1 - delivery_ratio) ** 2 + congestion**2
     return _compute_completion_s(times_s, cycle_failure, late_fraction) + max(queue_s - _FREE_QUEUE_S, 0)
 
 
