@@ -83,6 +83,15 @@ WEEK_OUTAGE = {"faults": '[{at_s=244800, duration_s=72000, action="kill", target
 WARM_UP = {"warmup_s": 7200}
 GROUPS = WARM_UP | {"collar.group_fraction": 1}
 RELEASE = {"edits.0.shape": "release", "edits.0.herd_fraction": 1, "edits.0.spread_s": 0}
+NO_GPS = {"network_server.gateway_gps_fraction": 0}
+RELEASE_IN_ROLLOUT = {
+    "collar.group_fraction": 0.9,
+    "edits.1.shape": "release",
+    "edits.1.start_s": 900,
+    "edits.1.spread_s": 0,
+    "edits.1.herd_fraction": 1,
+    "faults": '[{at_s=840, duration_s=3600, action="kill", target="gateway"}]',
+}
 # Each of these runs with groups, and with unicast after the same warm-up.
 GROUP_COMPARISONS = {
     **{name: (name, {}) for name in ("dawn", "storm", "field")},
@@ -100,7 +109,11 @@ SUITES = {
             for name, (scenario, overrides) in GROUP_COMPARISONS.items()
         ),
         Case("groups-half", "dawn", GROUPS | {"collar.group_fraction": 0.5}, ("default",)),
-        Case("groups-no-gps", "dawn", GROUPS | {"network_server.gateway_gps_fraction": 0}, ("default",)),
+        Case("groups-no-gps", "dawn", GROUPS | NO_GPS, ("default",)),
+        Case(
+            "groups-no-gps-chirpstack", "dawn", GROUPS | NO_GPS | VARIATIONS["chirpstack-eu868"], ("default",)
+        ),
+        Case("groups-release-in-rollout", "dawn", GROUPS | TENTH_SIZE | RELEASE_IN_ROLLOUT, ("default",)),
     ],
     "unicast": [
         Case(f"unicast-{name}", scenario, WARM_UP | overrides, ("default",))

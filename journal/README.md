@@ -26,6 +26,9 @@ each named after its symptom.
 - [One frame for a group of collars](group-delivery.md)
 - [One stolen collar could give its group a fence](group-key-forgery.md)
 - [How does a multicast frame hit a window of 40 ms?](timed-multicast.md)
+- [Group frames through gateways without GPS](gateways-without-gps.md)
+- [Groups and unicast on a full gateway](sharing-a-full-gateway.md)
+- [A busy downlink consumer never recovered](busy-downlink-consumer.md)
 
 ## Scheduling and airtime
 

@@ -101,3 +101,13 @@ So 80% needs the future edits and more than a sample of the links. Even the last
 
 With 242-byte downlinks, only 13% to 17% of `dawn`'s estimates held. A delivery is sized to the data rate at its collar's next uplink, so the estimate counted two fragments for one.
 Sizing a copy gave 80% to 85%. The wait for the next hour's duty cycle had also been added to a queue that already lasted that hour. That was corrected after the measurement.
+
+### Groups
+
+Only 7% to 30% of the estimates for the last member were within 25%. The model gave each member a chance of 0.3 times the loss to miss a whole cycle, so it
+predicted an extra 300 s for nearly every herd of 100. A member has two windows and two receipts, so that chance is of the order of the loss squared.
+The median last member finishes 30 s after the lossless time.
+
+A grid of 192 variants was fitted to 293 edits of 12 runs with even seeds. Half the squared loss gave 65% of them within 25%, against 40% before: 71% to 85%
+on `dawn`, and 43% on `field`. Terms for the length of loss bursts and for repair rounds gained under one point, and were dropped. The rest is two-valued:
+one member of a herd loses a cycle or none does. So the range now always includes a further cycle. No run of the fit was congested, so the congestion term is a guess.

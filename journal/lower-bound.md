@@ -54,9 +54,14 @@ assumes that all collars are late or none, which gives the highest moment genera
 
 For 12 equal herds the exact value is known, 300 s times the twelfth root of 0.001, and a test holds the result within 15 s of it.
 
+The bound took each collar's largest fragment count for a version. After a failed delta, that is the count of a body which a better scheduler need not
+send. It now takes the smallest, and ignores the transfers that are only a checksum or a due notice.
+
 Not repaired:
 
 - An edit within two hours of the herd's previous one still gets about 10 s. A slow scheduler really can have those collars polling, so no shorter limit holds for every scheduler.
+  Such a scheduler pays on the earlier edit, but only if the edits are further apart than the latency plus eight acknowledgements, which is over 20 minutes.
+  The releases in mid-rollout are closer, and their untouched herds already give a bound of 4.2 minutes. So that argument was not built.
 - A group member is granted a free fragment every few seconds, although a group frame takes 30 s and a quick unicast costs airtime. Charging either would add about a minute.
 - The run's own time to the first report would be a tight bound, near 290 s. It depends on the burst times that this scheduler chose, so it is reported as a phase instead.
 - Cells count as independent. A scheduler that gave every cell the same burst time could beat the bound of a simultaneous release by luck.
