@@ -182,3 +182,11 @@ def test_request_for_the_state_has_no_pause_while_a_fence_waits_for_it(herd):
     collar.tracker.needs_whole_state = True
     assert choose_command_payload(collar, herd.now + 30, blocks_fence=False) is None
     assert choose_command_payload(collar, herd.now + 30, blocks_fence=True) == request
+
+
+@pytest.mark.parametrize(("spreading_factor", "expected_data"), [(7, b"\0"), (11, b"\1")])
+def test_slow_collar_is_asked_only_for_its_unknown_capabilities(herd, spreading_factor, expected_data):
+    collar = herd.collars[0]
+    collar.tracker.needs_whole_state = True
+    collar.spreading_factor, collar.announced_capabilities = spreading_factor, None
+    assert choose_command_payload(collar, herd.now, blocks_fence=False)[-1:] == expected_data

@@ -353,4 +353,22 @@ def test_receipt_fits_the_slot_of_a_burst(spreading_factor):
 def test_herd_whose_collars_are_heard_late_still_forms_few_groups():
     herd = Herd("fleet.collar_count=100", "radio.frame_loss_probability=0.6").advance(-1)
     assert len(herd.roster.members) > 90
-    assert len(herd.roster.groups) == 2
+    assert len(herd.roster.groups) == 1
+
+
+@pytest.mark.parametrize(("collar_count", "is_compact"), [(40, False), (360, True)])
+def test_groups_are_compact_only_where_reports_fill_the_channels(collar_count, is_compact):
+    herd = Herd(
+        f"fleet.collar_count={collar_count}",
+        "radio.channel_count=3",
+        "radio.min_spreading_factor=11",
+        "collar.enforce_duty_cycle=false",
+    ).advance(-1)
+    assert {state.group.schedule.is_compact for state in herd.roster.groups.values()} == {is_compact}
+    report = herd.deliver_edit()
+    assert report.groups.assignment_count > 0.9 * report.assignment_count
+
+
+def test_set_ups_use_the_whole_rate_of_a_gateway():
+    herd = Herd("fleet.collar_count=250", "fleet.gateway_count=1").advance(-7200 + 3600)
+    assert sum(firmware.membership is not None for firmware in herd.firmwares) > 240

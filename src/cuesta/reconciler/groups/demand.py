@@ -30,8 +30,6 @@ MISS_WEIGHT = 0.5  # Each miss beyond MAX_MISS_COUNT multiplies the value of a f
 MAX_PROMPT_COUNT = 2
 ACKNOWLEDGEMENT_COUNT = 2  # A repeated receipt costs no downlink, unlike the prompt that it saves.
 TYPICAL_LOSS = 0.1  # The share of frames that are lost although their signal is strong enough.
-# Slower bursts fill the channels, so repeated receipts would collide with more than they recover.
-MAX_PROMPTED_SPREADING_FACTOR = 10
 MAX_UNICAST_MEMBER_COUNT = 2  # For so few members, unicast is both shorter and cheaper.
 _MAX_SILENCE_S = 12 * CYCLE_S
 _TIMESTAMP_TOLERANCE_S = 5.0
@@ -51,9 +49,10 @@ class GroupDemand:
     def __init__(self, state: GroupState, roster: Roster, deliveries: Mapping[str, Delivery]) -> None:
         self._state = state
         self._deliveries = deliveries
-        is_fast = state.group.schedule.slot_spreading_factor <= MAX_PROMPTED_SPREADING_FACTOR
-        self._max_prompt_count = MAX_PROMPT_COUNT if is_fast else 0
-        self._acknowledgement_count = ACKNOWLEDGEMENT_COUNT if is_fast else 1
+        # On full channels, repeated receipts would collide with more than they recover.
+        is_compact = state.group.schedule.is_compact
+        self._max_prompt_count = 0 if is_compact else MAX_PROMPT_COUNT
+        self._acknowledgement_count = 1 if is_compact else ACKNOWLEDGEMENT_COUNT
         self._messages = GroupMessages(state, roster, deliveries)
         self._transfers: dict[str, MemberTransfer] = {}  # The key is the DevEUI.
 

@@ -9,6 +9,8 @@ from cuesta.reconciler.groups.burst_layout import MIN_CHANNEL_COUNT, SlotPlan
 
 # Transfers multiply the uplinks by four, so they fill the channels if idle reports take this share of them.
 _MIN_COMPACT_LOAD = 0.25
+# Full channels hide collars from the count. Further ones that were never heard are probably not in use.
+_MAX_UNHEARD_RATIO = 2.0
 
 
 class HerdChannels:
@@ -16,6 +18,7 @@ class HerdChannels:
         self._gateway_ids: dict[str, set[str]] = defaultdict(set)
         self._collar_counts: Counter[tuple[str, int]] = Counter()  # By herd id and spreading factor
         self._frequencies_hz: dict[str, set[int]] = defaultdict(set)
+        self._unheard_count = 0
 
     def add_collars(self, collars: Iterable[CollarState]) -> None:
         for collar in collars:
@@ -24,6 +27,8 @@ class HerdChannels:
                 self._collar_counts[herd_id, collar.spreading_factor] += 1
                 self._frequencies_hz[herd_id].add(collar.frequency_hz)
                 self._gateway_ids[herd_id].update(each.gateway_id for each in collar.receptions)
+            else:
+                self._unheard_count += 1
 
     def share_gateway(self, herd_id: str, other_herd_id: str) -> bool:
         return not self._gateway_ids[herd_id].isdisjoint(self._gateway_ids[other_herd_id])
@@ -36,5 +41,7 @@ class HerdChannels:
             for (other_herd_id, other_factor), count in self._collar_counts.items()
             if other_factor == spreading_factor and self.share_gateway(herd_id, other_herd_id)
         )
-        load = collar_count * BURST_SLOT_DURATIONS_MS[spreading_factor] / (channel_count * CYCLE_MS)
+        unheard_ratio = min(self._unheard_count / max(self._collar_counts.total(), 1), _MAX_UNHEARD_RATIO)
+        airtime_ms = collar_count * (1 + unheard_ratio) * BURST_SLOT_DURATIONS_MS[spreading_factor]
+        load = airtime_ms / (channel_count * CYCLE_MS)
         return SlotPlan(spreading_factor, channel_count, is_compact=load >= _MIN_COMPACT_LOAD)
