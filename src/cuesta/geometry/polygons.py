@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache
 from itertools import chain
+from typing import Any
 
 import numpy as np
 import shapely
@@ -33,7 +34,6 @@ from cuesta.protocol.fence import (
     Point,
     Ring,
     snap_point,
-    subtract_points,
 )
 
 # This is larger than any cattle station, so a larger extent means a mistyped corner.
@@ -160,11 +160,13 @@ def group_by_containment(
 
 
 def _list_containments(fence: Fence, points: NDArray[np.int64]) -> list[bool]:
-    if not fence.rings or len(points) < _MIN_ARRAY_POINT_COUNT:
+    if not fence.rings:
+        return [False] * len(points)
+    if len(points) < _MIN_ARRAY_POINT_COUNT:
         return [fence.contains((longitude, latitude)) for longitude, latitude in points.tolist()]
     shell, *holes = _unwrap_rings(fence.rings)
     polygon = Polygon(shell, holes)
-    longitudes = (points[:, 0] - shell[0, 0] + HALF_TURN) % (2 * HALF_TURN) - HALF_TURN + shell[0, 0]
+    longitudes = _unwrap_longitudes(points[:, 0], shell[0, 0])
     is_inside = np.ravel(shapely.contains_xy(polygon, longitudes, points[:, 1]))
     # A collar assigns each point of the boundary to one side.
     for index in np.flatnonzero(shapely.intersects_xy(polygon, longitudes, points[:, 1]) != is_inside):
@@ -183,5 +185,12 @@ def is_covered(inner: Fence, outer: Fence, margin_m: float = 0) -> bool:
 
 
 def _unwrap_rings(rings: Sequence[Ring]) -> list[Coordinates]:
-    origin = rings[0][0]
-    return [np.array([subtract_points(point, origin) for point in ring], float) + origin for ring in rings]
+    arrays = [np.array(ring, float) for ring in rings]
+    for array in arrays:
+        array[:, 0] = _unwrap_longitudes(array[:, 0], rings[0][0][0])
+    return arrays
+
+
+def _unwrap_longitudes(longitudes: NDArray[Any], origin: float) -> NDArray[Any]:
+    """Return the equivalent grid longitudes that are nearest to `origin`."""
+    return np.asarray((longitudes - (origin - HALF_TURN)) % (2 * HALF_TURN) + (origin - HALF_TURN))

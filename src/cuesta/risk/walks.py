@@ -113,6 +113,9 @@ class WalkAssessor:
         for holding, members in self._holdings.group_collars(dev_euis).items():
             if holding.enforced == (fence,) and not holding.unconfirmed:
                 continue  # The move is complete.
+            if not fence.rings:  # No position changes the risk of a removal.
+                yield holding, False, list(members)
+                continue
             if unlocated := members.difference(self._positions):
                 yield holding, False, list(unlocated)
             groups = group_by_containment((fence, *holding.enforced), self._positions, members)

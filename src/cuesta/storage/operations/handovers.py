@@ -13,6 +13,9 @@ from cuesta.storage.plans.versions import fetch_version_fences
 from cuesta.storage.ranches.transactions import LockedRanch
 from cuesta.storage.risks.holdings import fetch_holdings
 
+# For this many pairs of a version and a holding, a thread costs more than the choice of the handovers.
+_MAX_INLINE_PAIR_COUNT = 8
+
 _UPDATE_HANDOVERS = """
     handovers AS (
         SELECT * FROM json_to_recordset($2)
@@ -69,9 +72,11 @@ async def write_handovers(
     if not usual_predecessors:
         return {}
     versions = await fetch_version_fences(ranch, needed_versions)
-    handovers = await compute_in_transaction(
-        ranch.connection, choose_handovers, versions, usual_predecessors, issue.routes, holdings
-    )
+    arguments = versions, usual_predecessors, issue.routes, holdings
+    if len(versions) * max(len(holdings.groups), 1) <= _MAX_INLINE_PAIR_COUNT:
+        handovers = choose_handovers(*arguments)
+    else:
+        handovers = await compute_in_transaction(ranch.connection, choose_handovers, *arguments)
     rows = [_describe_handover(*each) for each in handovers.items()]
     writes.add(_UPDATE_HANDOVERS, ranch.ranch_id, rows)
     return {version: each.previous_fence for version, each in handovers.items() if each.previous_fence}

@@ -24,7 +24,7 @@ _END_PERIODS = f"""
                 WHEN c.herd_id <> periods.herd_id THEN 'renamed'
             END FROM collars c WHERE c.dev_eui = periods.dev_eui
         )
-    WHERE dev_eui = ANY ($2) AND ended_at = 'Infinity' AND NOT EXISTS (
+    WHERE dev_eui = ANY (string_to_array($2, ',')) AND ended_at = 'Infinity' AND NOT EXISTS (
         SELECT FROM collars c WHERE c.dev_eui = periods.dev_eui AND c.cohort_id = periods.cohort_id
             AND c.herd_id = periods.herd_id AND {_HAS_SAME_ANIMAL} OFFSET 0
     )
@@ -44,7 +44,7 @@ _START_PERIODS = f"""
     LEFT JOIN LATERAL (
         SELECT index, ended_at FROM periods WHERE dev_eui = c.dev_eui ORDER BY index DESC LIMIT 1
     ) AS latest ON true
-    WHERE dev_eui = ANY ($2) AND latest.ended_at IS DISTINCT FROM 'Infinity'
+    WHERE dev_eui = ANY (string_to_array($2, ',')) AND latest.ended_at IS DISTINCT FROM 'Infinity'
     ORDER BY cohort_id, dev_eui  -- Finishes the lookups before the table grows.
     RETURNING dev_eui, index > 1 AND (
         SELECT {IS_REUSE} FROM periods former WHERE dev_eui = p.dev_eui AND index = p.index - 1
@@ -62,24 +62,27 @@ _KEEP_ESCAPES = f"""
 
 async def update_periods(ranch: LockedRanch, dev_euis: Collection[str]) -> None:
     """Make the periods of `dev_euis` agree with their rows. Call this before raising the version counter."""
-    await _copy_respelled_ear_tags(ranch, dev_euis)
-    await ranch.connection.execute(_END_PERIODS, ranch.ranch_id, dev_euis, ranch.plan_time)
-    rows = await ranch.connection.fetch(_START_PERIODS, ranch.ranch_id, dev_euis, ranch.plan_time)
+    if not dev_euis:
+        return
+    dev_eui_list = ",".join(dev_euis)  # asyncpg encodes an array ten times as slowly.
+    await _copy_respelled_ear_tags(ranch, dev_eui_list)
+    await ranch.connection.execute(_END_PERIODS, ranch.ranch_id, dev_eui_list, ranch.plan_time)
+    rows = await ranch.connection.fetch(_START_PERIODS, ranch.ranch_id, dev_eui_list, ranch.plan_time)
     if reused_dev_euis := [row["dev_eui"] for row in rows if row["is_reused"]]:
         await record_refitting(ranch.connection, reused_dev_euis, ranch.plan_time)
         escaped_dev_euis = {row[0] for row in await ranch.connection.fetch(_KEEP_ESCAPES, reused_dev_euis)}
         await forget_animals(ranch.connection, set(reused_dev_euis) - escaped_dev_euis, ranch.plan_time)
 
 
-async def _copy_respelled_ear_tags(ranch: LockedRanch, dev_euis: Collection[str]) -> None:
+async def _copy_respelled_ear_tags(ranch: LockedRanch, dev_eui_list: str) -> None:
     """Another spelling of an ear tag names the same animal, so its period continues."""
     rows = await ranch.connection.fetch(
         """
         SELECT dev_eui, index, c.animal_id, p.animal_id FROM collars c, LATERAL (
             SELECT index, animal_id FROM periods WHERE dev_eui = c.dev_eui AND ended_at = 'Infinity' OFFSET 0
-        ) AS p WHERE dev_eui = ANY ($1) AND c.animal_id <> p.animal_id
+        ) AS p WHERE dev_eui = ANY (string_to_array($1, ',')) AND c.animal_id <> p.animal_id
         """,
-        dev_euis,
+        dev_eui_list,
     )
     if respelled := [row[:3] for row in rows if normalize_ear_tag(row[2]) == normalize_ear_tag(row[3])]:
         query = "UPDATE periods SET animal_id = $3 WHERE dev_eui = $1 AND index = $2"

@@ -58,11 +58,30 @@ async def assess_map_change(
     ranch: RanchSnapshot, saved_features: Sequence[MapFeature], deleted_paddock_ids: Set[str]
 ) -> list[Finding]:
     plans = await load_plans(ranch, with_collars=False)
+    if not any(each.kind == "hazard" for each in saved_features):
+        paddock_ids = deleted_paddock_ids | {each.feature_id for each in saved_features}
+        if not (herd_ids := await _find_herds_with_paddocks(ranch, plans, paddock_ids)):
+            return []
+        plans = await load_plans(ranch, herd_ids, with_collars=False)
     holdings, _ = await fetch_herd_collars(ranch, list(plans.herds_by_id))
     plans, circumstances = await load_assessment_inputs(ranch, plans, holdings)
     return await compute_in_transaction(
         ranch.connection, assess_features, plans, saved_features, deleted_paddock_ids, circumstances
     )
+
+
+async def _find_herds_with_paddocks(
+    ranch: RanchSnapshot, plans: PlanState, paddock_ids: Set[str]
+) -> set[str]:
+    """Return the ids of the herds of which a collar has a move into one of `paddock_ids`."""
+    moves = [
+        (plans.get_herd_of(cohort).herd_id, move.edit_id)
+        for cohort in plans.cohorts
+        for move in cohort.individual_moves
+    ]
+    moves += [(herd.herd_id, move.edit_id) for herd in plans.herds.values() for move in herd.moves]
+    contents = await fetch_contents(ranch.connection, {edit_id for _, edit_id in moves})
+    return {herd_id for herd_id, edit_id in moves if contents[edit_id].paddock_id in paddock_ids}
 
 
 async def assess_herds(
