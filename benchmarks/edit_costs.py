@@ -8,6 +8,7 @@ standby, and the first check of the rollout.
 
 import argparse
 import asyncio
+import contextlib
 import json
 import math
 import random
@@ -127,6 +128,8 @@ class Fleet:
         )
 
     async def confirm_moves(self):
+        with contextlib.suppress(asyncpg.UndefinedColumnError):  # Release 0.4.2 has this column.
+            await self.connection.execute("ALTER TABLE contacts ALTER received_fragment_count SET DEFAULT 0")
         center = [round(each * GRID_UNITS_PER_DEGREE) for each in get_center(self.paddock_index)]
         await self.connection.execute(CONFIRM_ALL, time.time(), *center)
         self.paddock_index += 1

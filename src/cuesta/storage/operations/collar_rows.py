@@ -39,10 +39,10 @@ async def lock_rows(ranch: LockedRanch, dev_euis: Sequence[str]) -> dict[str, Re
     rows = await ranch.connection.fetch(
         """
         SELECT dev_eui, herd_id, animal_key, animal_id, cohort_id, desired_version, replaced_by FROM collars
-        WHERE ranch_id = $1 AND dev_eui = ANY ($2) ORDER BY dev_eui FOR NO KEY UPDATE
+        WHERE ranch_id = $1 AND dev_eui = ANY (string_to_array($2, ',')) ORDER BY dev_eui FOR NO KEY UPDATE
         """,
         ranch.ranch_id,
-        dev_euis,
+        ",".join(dev_euis),
     )
     return {row["dev_eui"]: row for row in rows}
 
@@ -54,16 +54,14 @@ async def upsert_rows(
     ordered = sorted(registrations, key=attrgetter("dev_eui"))
     for start in range(0, len(ordered), BATCH_SIZE):
         batch = ordered[start : start + BATCH_SIZE]
-        columns = [[getattr(each, name) for each in batch] for name in Registration.__struct_fields__]
         rows = await ranch.connection.fetch(
             """
             INSERT INTO collars AS c (
                 ranch_id, registered_at, revision, dev_eui, herd_id, key, animal_id, animal_key
             )
-            SELECT $1, $2, $3, dev_eui, herd_id, key, nullif(animal_id, ''),
-                coalesce(animal_key, gen_random_uuid()::text)
-            FROM unnest($5::text[], $6::text[], $7::bytea[], $8::text[], $9::text[])
-                AS new (dev_eui, herd_id, key, animal_id, animal_key)
+            SELECT $1, $2, $3, dev_eui, herd_id, decode(key, 'base64'), nullif(animal_id, ''),
+                coalesce($6::jsonb ->> dev_eui, gen_random_uuid()::text)
+            FROM json_to_recordset($5) AS new (dev_eui text, herd_id text, key text, animal_id text)
             ON CONFLICT (dev_eui) DO UPDATE SET revision = $3, retired_at = NULL, replaced_by = NULL,
                 key = coalesce(excluded.key, c.key), animal_key = excluded.animal_key,
                 former_keys = CASE
@@ -79,11 +77,11 @@ async def upsert_rows(
             ranch.now,
             ranch.revision,
             [each.dev_eui for each in batch if each.animal_id == ""],
-            *columns,
-            [animal_keys.get(dev_eui) for dev_eui in columns[0]],
+            batch,
+            {each.dev_eui: animal_keys[each.dev_eui] for each in batch if each.dev_eui in animal_keys},
         )
         if len(rows) < len(batch):
-            dev_eui = min(set(columns[0]) - {row["dev_eui"] for row in rows})
+            dev_eui = min({each.dev_eui for each in batch} - {row["dev_eui"] for row in rows})
             departures = await ranch.connection.fetch(
                 """SELECT dev_eui FROM departures d JOIN collars c USING (dev_eui)
                 WHERE d.ranch_id = $1 AND c.ranch_id <> $1 AND dev_eui = ANY ($2)""",

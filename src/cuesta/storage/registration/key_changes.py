@@ -20,9 +20,9 @@ async def admit_keys(
     dev_euis = {each.dev_eui for each in registrations}
     rows = await ranch.connection.fetch(
         """SELECT dev_eui, key, retired_at FROM collars
-        WHERE ranch_id = $1 AND (key IS NOT NULL OR dev_eui = ANY ($2))""",
+        WHERE ranch_id = $1 AND (key IS NOT NULL OR dev_eui = ANY (string_to_array($2, ',')))""",
         ranch.ranch_id,
-        dev_euis,
+        ",".join(dev_euis),
     )
     stored_keys = {row["dev_eui"]: row["key"] for row in rows}
     new_keys = {
