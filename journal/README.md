@@ -69,6 +69,8 @@ each named after its symptom.
 ## Plans, risks and maps
 
 - [One plan model](plan-model.md)
+- [What an edit and a release cost](edit-cost.md)
+- [Packing old receipts](receipt-blocks.md)
 - [Pens and long plans](pens-and-long-plans.md)
 - [One assessment of risk](risk-assessment.md)
 - [The fences that a lagging collar can have](fence-graphs.md)

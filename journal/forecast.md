@@ -42,3 +42,16 @@ dawns 20 times each. The median of the other runs was within 20% for 99% of runs
 The command's default, every herd of 140 ranches, had never been timed. It took 155 and 170 s on 8 cores. We expected the remedies to dominate, but simulating each once,
 with a quarter fewer repeats, gave 154 and 156 s on another machine. Repeating a cell less often when many of its collars move gave 87 and 91 s on the first. The two changes
 together cost accuracy: 82%, 83% and 82% on the same seeds.
+
+## A million collars
+
+One node used at most 8 processes, observed the whole fleet before it answered, and pickled all gateways again for each cell. Three cells of
+`dawn` with every herd moving took 5.2 to 7.3 ms of CPU time a collar, without groups and without a late ranch. That is 7 minutes for a
+million collars on 16 cores, so the simulation stayed as it is, and only its distribution changed. No forecast of that size was run.
+
+| Option | Verdict |
+|---|---|
+| A table of parts, which nodes lease | It needs a poll on every node, and a place in backups. |
+| The accepting worker sends each cell to a peer, as a call | Chosen. A peer that fails returns its cell. The forecast still ends with its coordinator. |
+
+A CPU is identified by its machine's boot id and its index, so ten nodes on one machine start no more processes than one.

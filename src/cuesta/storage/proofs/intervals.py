@@ -264,6 +264,7 @@ async def load_intervals(
     Of the withdrawn versions, it knows `required_versions`, those that applied immediately, those timed
     between `start` and `end`, and those from `first_version` that are timed before `start`. It also knows
     all from `first_version` to `last_early_version`, because a clock that is ahead can have activated them.
+    Given `first_version`, it knows no lower version. An interval depends only on higher ones.
     """
     query = "SELECT dev_eui, build_retired_cohort_id(dev_eui) FROM unnest($1::text[]) AS dev_eui"
     rows = await ranch.connection.fetch(query, {period.dev_eui for period in periods if period.is_retired})
@@ -272,7 +273,7 @@ async def load_intervals(
     rows = await ranch.connection.fetch(
         f"""
         SELECT cohort_id, {", ".join(CohortVersion._fields)} FROM versions
-        WHERE cohort_id = ANY ($1) AND ranch_id || '' = $6 AND (
+        WHERE cohort_id = ANY ($1) AND ranch_id || '' = $6 AND version >= $8 AND (
             withdrawn_at = 'Infinity' OR version = ANY ($2) OR activate_at::float8 IS NULL
             OR (activate_at::float8 <= $4 AND (activate_at::float8 >= $3 OR version >= $5::float8))
             OR (version >= $5::float8 AND version <= $7)
@@ -287,6 +288,7 @@ async def load_intervals(
         first_version,
         ranch.ranch_id,
         last_early_version,
+        0 if first_version == math.inf else int(first_version),
     )
     versions = defaultdict(list)
     async for batch in iterate_batches(rows):

@@ -1,0 +1,73 @@
+# What an edit and a release cost
+
+## Problem
+
+An edit of 110 collars took 68 ms of CPU time, and 0.5 to 0.75 s with round trips of 2 ms. In a ranch of 55,000 collars, 20 edits a second
+had a p50 of 7 s. The targets were 20 ms, and 1 s for the release of that ranch. **The first is missed.**
+
+The figures are from `python -m benchmarks.edit_costs` and `benchmarks.write_routes`, on a shared machine with 32 cores and a load average
+of 25 to 110. That load raises CPU times by up to a half from one run to the next, and makes latencies meaningless. Counts are exact.
+
+## Where the time went
+
+| Per edit | Before | After |
+|---|---|---|
+| Round trips of the API worker, with barriers | 40 | 17 |
+| Round trips of the owner, and of the standby | 9 | 6 |
+| Statements of all services, as `pg_stat_statements` counts them | 83 | 40 |
+| API worker, ms | 22.7 | 18.2 |
+| Owner, standby and relay, ms | 17.5 | 9.2 |
+| The primary's sessions, ms | 30.6 | 9.1 |
+| Replication, ms | 4.9 | 2.7 |
+| All, ms, at load averages of 40 and 73 | 75.7 | 39.3 |
+
+The second column includes the cheaper rollout checks and barriers of the same release, which account for about 10 ms.
+
+## Changes
+
+Each gain is read from the statements that only that change affects.
+
+| Change | Gain by itself |
+|---|---|
+| The writes are two statements, built from WITH queries | 11 round trips |
+| The inputs of a draft are one statement instead of a transaction | 6 round trips |
+| Plan reuse starts with BEGIN; the request's key and the time come with its insertion; herds and cohorts are one query | 5 round trips |
+| The update of collars takes their locks, in order, through a join that only a nested loop can run | 0.7 ms; for the release of 55,000, 160 ms together with the next |
+| A release locks all collars first only if one is retired | |
+| `ranches.queue_bound` spares the count of the queue while the edit certainly fits | 0.3 ms; 52 ms in the large ranch |
+| Herds record their last revision, so a load reads only those herds, and no groups | 55 ms in the large ranch |
+| A load builds one template for collars that are alike, and looks for superseded versions only if the cohort has one | 3.7 ms on the primary; for the release of 55,000, 2.6 s became 0.5 s |
+| Saving a paddock assesses only the herds that have a move into it | 1,461 ms to 54 in the large ranch |
+
+The scope of a load is opt-in: only an edit that is its transaction's sole change extends `herd_edits_until`. Any other writer, including
+a future one, gets the scan of the whole ranch. The queue's bound likewise only ever causes a count too many.
+
+## Rejected
+
+| Option | Why not |
+|---|---|
+| An index on `collars.revision`, or a partial one on `queued_at` | Every edit and receipt would stop being a heap-only update. |
+| Drafting under the ranch's lock, without a read before it | It saves one barrier, but a large map would be loaded while a release waits. |
+| Reading a draft's inputs without a barrier | A former primary could supply an outdated paddock to a write on the new one. |
+| A standby that loads only now and then | A ranch has an edit every few minutes, so no two loads would merge. |
+
+## Wrong guesses
+
+- `ctid = ANY (ARRAY[...])` was meant to force a nested loop, as it does with an index. PostgreSQL has no such TID scan, so each edit read all
+  versions, and a prune did not finish. `tests/storage/test_herd_edits.py` now counts the rows that an edit reads.
+- That test also showed that PostgreSQL 18 skip-scans `(ranch_id, version)` for one cohort's versions if there are few ranches. The index
+  is now partial, so only a query that names a ranch can use it.
+- A new index on `edits (ranch_id, saved_at)` attracted the reused plans of lookups by id.
+
+## What stands in the way
+
+The profile is flat. Of the worker's time, about 4.5 ms are geometry: 1.5 for validation and warnings, 1.3 for the opening between two
+paddocks, and 0.5 each for positions and for the response. FastAPI takes 1, two threads 1, and the rest is round trips with cold caches.
+The primary visits each collar five times: for the sample of positions, the holdings, the update and two loads.
+
+The next step would be to run the load once, inside the edit's transaction, and to send its rows with the notification. That saves one
+load, two transactions and two barriers, or about 6 ms. Even then, 20 ms needs an idle machine.
+
+These still cost the whole ranch: a scheduled move that becomes due, which locks all of its collars; the load after any change that is not
+an edit; an edit while the queue is nearly full; saving a hazard; and an edit of a collar that was never heard, in a fleet that has
+protocol 1.
