@@ -93,6 +93,7 @@ each named after its symptom.
 - [Repeated API requests kept an overload going](overload-on-few-cores.md)
 - [A node's latency and its cost per uplink](node-latency.md)
 - [The cost of a webhook](webhook-cost.md)
+- [The cost of carrying a webhook](transport-cost.md)
 - [Keeping API work away from webhooks](api-isolation.md)
 - [Keeping API requests from delaying webhooks](api-request-handling.md)
 - [The CPU time of API requests](api-request-cost.md)
