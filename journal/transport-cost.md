@@ -54,6 +54,20 @@ instead would have needed no descriptor passing, but a listener that leaves a `S
 **The short path of routine reports was never taken in `cuesta bench`.** In 40 s at full size, each idle report is its collar's second. Its first contact is published and reloaded in between,
 which ended the short path. In-process replays took it for 78% of uplinks, and only a profile of a real node showed the difference. It now has 40% to 50% of the time of reconciling.
 
+## A saturated ingress
+
+At 54,000 uplinks a second on separate machines, six ingress processes read about 42,000. The rest waited in the senders until all timed out, receipts included. Shedding did not help: it began only when
+a node was behind, and a shed webhook had already been parsed. Now a process whose polls have been full for 1.5 s decodes three fields of each uplink, and refuses the idle reports until it has caught up.
+
+| One process, 6,000 offered a second, all three at once and each with about 0.2 cores | Read per second | Answered with 204 | µs a webhook |
+|---|---|---|---|
+| Before | 3,740, so the sender's queue grew without limit | All that were read | 58 |
+| With the early refusal | 6,123 | 19% | 34 |
+| Forced to refuse all | 6,652 | None | 27.5 |
+
+That is one run, with only idle reports. A refusal costs half as much as an answer, and most of it is the kernel's, so the ingress now collapses at about twice its capacity. Beyond that it needs more processes.
+A sender with fewer than 256 connections for each process never fills a poll, and its queue stays invisible. The run on separate machines was not repeated here.
+
 ## ChirpStack
 
 A node cost 618 µs against 338 behind The Things Stack. About 100 were the counter reads, with three futures each and a wake-up for every eight. Much of the rest was a failure that sustained itself.

@@ -12,6 +12,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from cuesta.integrations.chirpstack.webhook import parse_webhook as parse_chirpstack_body
+from cuesta.integrations.dialect import Dialect, load_adapter
 from cuesta.integrations.errors import WebhookError
 from cuesta.integrations.tts.webhook import parse_webhook as parse_tts_body
 from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, FailureKind, Join, PathRank, Reception, Uplink
@@ -271,3 +272,22 @@ def test_tts_events_return_the_id_of_the_downlink():
     item = {"f_port": 10, "correlation_ids": ["as:downlink:01JA", "cuesta:downlink:x", "cuesta:downlink:17"]}
     assert parse_tts(TTS["downlink_sent"] | {"downlink_sent": item}).downlink_id == 17
     assert parse_tts(TTS["downlink_failed"] | {"downlink_failed": {"downlink": item}}).downlink_id == 17
+
+
+def list_captured_requests():
+    for message in TTS.values():
+        yield Dialect.TTS, (json.dumps(message).encode(), JSON, b"")
+    for name, message in CHIRPSTACK.items():
+        event_type = name.removeprefix("empty_")
+        for content_type in (JSON, PROTOBUF):
+            body = encode_chirpstack(event_type, message, content_type)
+            yield Dialect.CHIRPSTACK, (body, content_type, f"event={event_type}".encode())
+
+
+def test_a_preview_has_the_parsed_fields_of_an_uplink_and_of_no_other_event():
+    for dialect, (body, *arguments) in list_captured_requests():
+        adapter = load_adapter(dialect)
+        event = adapter.parse_webhook(body, *arguments)
+        expected = (event.dev_eui, event.port, event.payload) if isinstance(event, Uplink) else None
+        assert adapter.preview_uplink(body, *arguments) == expected
+        assert adapter.preview_uplink(b"\xff" + body[:40], *arguments) is None

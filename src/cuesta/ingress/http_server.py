@@ -33,7 +33,10 @@ class HttpServer:
         get_batch_interval: Callable[[], float],
         group: WorkerGroup,
         worker_index: int,
+        record_poll: Callable[[bool], None] = lambda _: None,
     ) -> None:
+        """`record_poll` is told before each batch whether further requests wait to be read."""
+        self._record_poll = record_poll
         self._group = group
         self._worker_index = worker_index
         self._receiver = group.get_receiver(worker_index)
@@ -77,6 +80,7 @@ class HttpServer:
         while True:
             self._balance_workers()
             events = self._epoll.poll(0, _MAX_BATCH_SIZE)
+            self._record_poll(len(events) == _MAX_BATCH_SIZE)
             for descriptor, _ in events:
                 if connection := self._connections.get(descriptor):
                     connection.read_requests()

@@ -1,10 +1,12 @@
 """The routes of an ingress: webhooks, `/healthz` and `/readyz`."""
 
+import time
 from http import HTTPStatus
 from urllib.parse import unquote
 
 import msgspec
 
+from cuesta.ingress.backlog import ReadBacklog
 from cuesta.ingress.http_connection import HttpConnection
 from cuesta.ingress.request_heads import HttpRequest
 from cuesta.ingress.router import IngressRouter
@@ -18,6 +20,10 @@ class IngressRoutes:
     def __init__(self, endpoint: WebhookEndpoint, router: IngressRouter) -> None:
         self._endpoint = endpoint
         self._router = router
+        self._backlog = ReadBacklog()
+
+    def record_poll(self, has_unread_requests: bool) -> None:
+        self._endpoint.refused_priority = self._backlog.record_poll(has_unread_requests, time.monotonic())
 
     def handle_request(self, request: HttpRequest, connection: HttpConnection) -> None:
         encoded_path, _, query = request.target.partition(b"?")

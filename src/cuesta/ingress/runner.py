@@ -119,8 +119,10 @@ async def _serve_webhooks(
     loop.add_signal_handler(signal.SIGHUP, _reload_tokens, settings, endpoint)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])
     router.start_connections()
-    handle_request = IngressRoutes(endpoint, router).handle_request
-    server = HttpServer(listener, handle_request, router.get_batch_interval, group, index)
+    routes = IngressRoutes(endpoint, router)
+    server = HttpServer(
+        listener, routes.handle_request, router.get_batch_interval, group, index, routes.record_poll
+    )
     await server.serve_until(should_exit)
     await router.tasks.aclose()
 

@@ -7,12 +7,13 @@ from typing import NamedTuple, Protocol
 from urllib.parse import urlsplit
 
 from cuesta.integrations.errors import NetworkServerError
-from cuesta.lorawan.events import NetworkEvent, QueueUpdate
+from cuesta.lorawan.events import NetworkEvent, QueueUpdate, UplinkPreview
 from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour, GatewayLog
 
 # A parser takes the request body, Content-Type header and query string as ASGI supplies them. It raises
 # WebhookError for an invalid webhook.
 WebhookParser = Callable[[bytes, bytes, bytes], NetworkEvent | None]
+UplinkPreviewer = Callable[[bytes, bytes, bytes], UplinkPreview | None]
 
 
 class Dialect(StrEnum):
@@ -52,6 +53,7 @@ class RecordsApi(Protocol):
 
 class Adapter(NamedTuple):
     parse_webhook: WebhookParser
+    preview_uplink: UplinkPreviewer
     # The function takes the URL, the API key and a timeout in seconds.
     open_api: Callable[[str, str, float], QueueApi]
 
@@ -59,13 +61,13 @@ class Adapter(NamedTuple):
 def load_adapter(dialect: Dialect) -> Adapter:
     if dialect == Dialect.TTS:
         from cuesta.integrations.tts.queue_api import TtsQueueApi
-        from cuesta.integrations.tts.webhook import parse_webhook
+        from cuesta.integrations.tts.webhook import parse_webhook, preview_uplink
 
-        return Adapter(parse_webhook, TtsQueueApi)
+        return Adapter(parse_webhook, preview_uplink, TtsQueueApi)
     from cuesta.integrations.chirpstack.queue_api import ChirpStackQueueApi
-    from cuesta.integrations.chirpstack.webhook import parse_webhook
+    from cuesta.integrations.chirpstack.webhook import parse_webhook, preview_uplink
 
-    return Adapter(parse_webhook, ChirpStackQueueApi)
+    return Adapter(parse_webhook, preview_uplink, ChirpStackQueueApi)
 
 
 def validate_base_url(url: str) -> str:

@@ -109,6 +109,7 @@ class Join(Struct, frozen=True, gc=False, tag=True, array_like=True):
 
 
 NetworkEvent = Uplink | DownlinkSent | DownlinkFailed | Join
+UplinkPreview = tuple[str, int, bytes]  # An uplink's DevEUI, port and payload, which decide its priority.
 
 
 class QueueUpdate(Struct, frozen=True, gc=False):

@@ -26,6 +26,7 @@ from cuesta.lorawan.events import (
     NetworkEvent,
     Reception,
     Uplink,
+    UplinkPreview,
 )
 from cuesta.lorawan.gps_time import convert_gps_to_unix_s
 
@@ -123,6 +124,12 @@ class _UplinkEvent(_Message, frozen=True):
         if self.time is None:
             raise ValueError("it has neither `time` nor `nsTime`")
         return self.time.timestamp()
+
+
+class _Preview(_Message, frozen=True):
+    device_info: _DeviceInfo
+    f_port: int = 0
+    data: bytes = b""
 
 
 class _TxAckEvent(_Message, frozen=True):
@@ -250,6 +257,20 @@ _CODECS = {
     b"log": _EventCodec(msgspec.json.Decoder(_LogEvent), _read_log),
     b"join": _EventCodec(msgspec.json.Decoder(_JoinEvent), _read_join),
 }
+_decode_preview = msgspec.json.Decoder(_Preview).decode
+
+
+def preview_uplink(body: bytes, content_type: bytes, query: bytes) -> UplinkPreview | None:
+    """Return None unless `body` is an uplink. This validates less than `parse_webhook`, and costs less."""
+    parameter = _EVENT_PARAMETER.search(query)
+    if parameter is None or parameter[1] != b"up":
+        return None
+    is_protobuf = content_type.startswith(_PROTOBUF_CONTENT_TYPE)
+    try:
+        message = integration.UplinkEvent.FromString(body) if is_protobuf else _decode_preview(body)
+    except (ValueError, RecursionError, DecodeError):
+        return None
+    return message.device_info.dev_eui.upper(), message.f_port, message.data
 
 
 def parse_webhook(body: bytes, content_type: bytes, query: bytes) -> NetworkEvent | None:

@@ -23,6 +23,7 @@ from cuesta.lorawan.events import (
     PathRank,
     Reception,
     Uplink,
+    UplinkPreview,
 )
 
 _NULL = Raw(b"null")
@@ -121,6 +122,20 @@ class _ApplicationUp(_Message, frozen=True):
     join_accept: _Message | None = None
 
 
+class _PreviewIds(_Message, frozen=True):
+    dev_eui: str
+
+
+class _PreviewUplink(_Message, frozen=True):
+    f_port: int = 0
+    frm_payload: bytes = b""
+
+
+class _Preview(_Message, frozen=True):
+    end_device_ids: _PreviewIds
+    uplink_message: _PreviewUplink
+
+
 # These paths list the fields of the preceding structs as a webhook's filter. The server then neither encodes
 # nor sends the others.
 FIELD_MASK_PATHS = (
@@ -147,6 +162,17 @@ _MAX_REASON_LENGTH = 100
 
 # The decoder is not strict, because 64-bit integers such as `frequency` arrive as JSON strings.
 _decode_message = msgspec.json.Decoder(_ApplicationUp, strict=False).decode
+_decode_preview = msgspec.json.Decoder(_Preview, strict=False).decode
+
+
+def preview_uplink(body: bytes, content_type: bytes, query: bytes) -> UplinkPreview | None:
+    """Return None unless `body` is an uplink. This validates less than `parse_webhook`, and costs less."""
+    try:
+        message = _decode_preview(body)
+    except (ValueError, RecursionError):
+        return None
+    uplink = message.uplink_message
+    return message.end_device_ids.dev_eui.upper(), uplink.f_port, uplink.frm_payload
 
 
 def parse_webhook(body: bytes, content_type: bytes, query: bytes) -> NetworkEvent | None:

@@ -10,13 +10,15 @@ from starlette.types import Receive, Scope, Send
 
 from cuesta.integrations.errors import WebhookError
 from cuesta.service.http.asgi import HttpError, build_size_error, read_body, send_no_content, send_problem
-from cuesta.service.overload import WEBHOOK_BUDGET_S
+from cuesta.service.overload import WEBHOOK_BUDGET_S, build_overload_error
 from cuesta.service.webhooks.outcomes import OutcomeCounts
 from cuesta.service.webhooks.priorities import Classifier, ReportedReceipts
 from cuesta.service.webhooks.sources import WebhookSource, WebhookSources
-from cuesta.service.webhooks.webhook import Webhook
+from cuesta.service.webhooks.webhook import Priority, Webhook
 
 MAX_WEBHOOK_BYTES = 128 * 1024  # An uplink takes about 1.5 KB, and 0.5 KB more for each gateway.
+
+_BACKLOG_ERROR = build_overload_error("the ingress is behind, and has more urgent webhooks")
 
 _Respond = Callable[[HttpError | None], None]
 
@@ -32,6 +34,8 @@ class WebhookEndpoint:
         outcomes: OutcomeCounts,
     ) -> None:
         self.sources = sources
+        # Uplinks up to this priority are refused before they are parsed. See `ingress.backlog`.
+        self.refused_priority: Priority | None = None
         self._classifier = classifier
         self._submit_webhook = submit_webhook
         self._outcomes = outcomes
@@ -82,8 +86,15 @@ class WebhookEndpoint:
         """Call `respond` once, now or later, for a request that has passed `check_head`."""
         if len(body) > MAX_WEBHOOK_BYTES:
             return respond(self._outcomes.count_refusal(build_size_error(MAX_WEBHOOK_BYTES)))
+        content_type = headers.get(b"content-type", b"")
+        if (
+            self.refused_priority is not None
+            and (preview := source.preview_uplink(body, content_type, query))
+            and self._classifier.classify_report(*preview)[0] <= self.refused_priority
+        ):
+            return respond(self._outcomes.count_refusal(_BACKLOG_ERROR))
         try:
-            event = source.parse_webhook(body, headers.get(b"content-type", b""), query)
+            event = source.parse_webhook(body, content_type, query)
         except WebhookError as error:
             refusal = HttpError(HTTPStatus.BAD_REQUEST, "malformed", str(error))
             return respond(self._outcomes.count_refusal(refusal))

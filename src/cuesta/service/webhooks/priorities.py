@@ -89,9 +89,20 @@ class Classifier:
         """Return the priority, and any receipts to pass to `record_receipts` if the webhook succeeds."""
         if not isinstance(event, Uplink):
             return _DELIVERY, ()
-        collar_hash = hash(event.dev_eui)
+        classification = self.classify_report(event.dev_eui, event.port, event.payload)
+        if classification[0] is not _DURABLE:
+            collar_hash = hash(event.dev_eui)
+            uplink_slot = collar_hash % _UPLINK_SLOT_COUNT
+            uplink_hash = collar_hash ^ event.frame_counter
+            if self._latest_uplinks[uplink_slot] == uplink_hash:
+                return _COPY, ()
+            self._latest_uplinks[uplink_slot] = uplink_hash
+        return classification
+
+    def classify_report(self, dev_eui: str, port: int, payload: bytes) -> tuple[Priority, ReportedReceipts]:
+        """Act like `classify_event` for an uplink, but recognize no copy and change nothing."""
+        collar_hash = hash(dev_eui)
         collar_slot = collar_hash % _COLLAR_SLOT_COUNT
-        port, payload = event.port, event.payload
         if port != PORT and (port != REPORT_PORT or payload[:1] in _BRIEF_PREFIXES):
             containment = transfer_state = 0
         elif port == PORT and (states := peek_short_report(payload)):
@@ -103,11 +114,6 @@ class Classifier:
                 return _DURABLE, receipts
         if containment == _ESCAPED:
             return _DURABLE, ()
-        uplink_slot = collar_hash % _UPLINK_SLOT_COUNT
-        uplink_hash = collar_hash ^ event.frame_counter
-        if self._latest_uplinks[uplink_slot] == uplink_hash:
-            return _COPY, ()
-        self._latest_uplinks[uplink_slot] = uplink_hash
         if transfer_state or self._pending_collars[collar_slot] == _compute_fingerprint(collar_hash):
             return _DELIVERY, ()
         return _IDLE, ()

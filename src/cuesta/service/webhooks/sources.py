@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from cuesta.integrations.dialect import Dialect, WebhookParser, load_adapter
+from cuesta.integrations.dialect import Dialect, UplinkPreviewer, WebhookParser, load_adapter
 from cuesta.service.settings import AcceptedTokens
 
 WEBHOOK_PREFIX = "/v1/webhooks/"
@@ -43,6 +43,7 @@ class WebhookSource(NamedTuple):
     dialect: Dialect
     ranch_prefix: str
     parse_webhook: WebhookParser
+    preview_uplink: UplinkPreviewer
 
 
 class WebhookSources:
@@ -77,4 +78,5 @@ class WebhookSources:
 
 def _build_source(token_digest: str, dialect: Dialect) -> WebhookSource:
     prefix = f"{WEBHOOK_PREFIX}{dialect}/"
-    return WebhookSource(token_digest, dialect, prefix, load_adapter(dialect).parse_webhook)
+    adapter = load_adapter(dialect)
+    return WebhookSource(token_digest, dialect, prefix, adapter.parse_webhook, adapter.preview_uplink)
