@@ -154,7 +154,7 @@ async def test_retired_collar_leaves_the_queue_and_can_return(database, ranch):
     await ranch.save("cows", FENCE_A)
     await ranch.acknowledge(COW_2)
     await ranch.run(retire_collar, COW_1)
-    [summary] = await list_ranch_summaries(database, ranch, limit=9)
+    [summary], _ = await list_ranch_summaries(database, ranch, limit=9)
     assert (summary.collar_count, summary.synced_count, summary.queue_length) == (4, 1, 1)
     assert (await ranch.save("cows", FENCE_B)).collar_count == 2
 
