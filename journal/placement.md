@@ -56,3 +56,7 @@ On [separate machines](three-million-collars.md), 95% of the shed webhooks were 
 Two of six nodes were confined to one core with three busy loops, at 8,000 uplinks a second. The first rule, 20 points more busy time than the median node, moved 13 cells from them in 50 s, and the shed
 webhooks fell from 17% to between 4% and 8%. It paused whenever the other nodes were busy too, and each step was barely beyond the tolerance. So a node that sheds while most do not now counts as slow by itself, and takes larger steps.
 In the same test, it moved 26 cells between 10 and 20 s after the slowdown. The shed share was 13%, 6% and 0.4% in the first three periods of 10 s, and then none.
+
+On separate machines with three million collars, complete loads then read 743,000 rows in one minute, 15% of the primary's time, and the coordinator spent a fifth of its node on the placement. The nodes' logs were not kept,
+so it is not known whether one slow machine was being relieved or capacities oscillated. Moves now have a budget of 2,000 collars a second unless a node sheds, and no moves are selected while it is spent. With 7,200 ranches
+on 15 nodes, placing them fell from 9.1 to 2.3 ms, and summing their loads from 9.2 to 5.1. The budget's effect on that cluster was not measured.

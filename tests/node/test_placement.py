@@ -4,7 +4,17 @@ from unittest.mock import Mock
 
 import pytest
 
-from cuesta.node.membership.balancing import Load, apply_moves, place_ranches, select_moves, sum_loads
+from cuesta.node.membership.balancing import (
+    MOVE_BURST_S,
+    MOVED_COLLARS_PER_S,
+    Load,
+    Move,
+    MoveBudget,
+    apply_moves,
+    place_ranches,
+    select_moves,
+    sum_loads,
+)
 from cuesta.node.membership.capacities import MIN_REPORT_COUNT, Capacities
 from cuesta.service.membership.peers import Peers
 from cuesta.service.membership.placement import Placement
@@ -107,6 +117,15 @@ def test_a_node_that_alone_sheds_loses_cells_although_the_others_are_nearly_as_b
     costs = dict.fromkeys(ADDRESSES, 1.7) | {ADDRESSES[0]: 2.4}
     busy_ratios, _ = run_coordinator(draw_loads(1, 600), costs, report_count=10)
     assert max(busy_ratios.values()) < 1
+
+
+def test_moves_exceed_their_rate_only_by_one_burst():
+    budget, moves, moved_count = MoveBudget(), [Move("cell", "a", "b", 1250)] * 7, 0
+    for now in range(300):
+        if budget.is_available(now):
+            budget.record_moves(moves, now)
+            moved_count += 7 * 1250
+    assert moved_count == pytest.approx((300 + MOVE_BURST_S) * MOVED_COLLARS_PER_S, rel=0.02)
 
 
 def test_a_node_regains_its_capacity_once_it_is_idle():

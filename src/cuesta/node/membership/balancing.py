@@ -3,6 +3,8 @@
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
+from functools import cache
+from math import inf
 from typing import NamedTuple
 
 from cuesta.service.membership.placement import CellPlacement, Placement, get_host, select_holders
@@ -15,6 +17,8 @@ MIN_LOAD_DIFFERENCE = 10.0
 # node that sheds webhooks for lack of capacity.
 _MAX_QUIET_PENDING_RATIO = 0.1
 _UNDERFILLED_RATIO = 0.9
+MOVED_COLLARS_PER_S = 2000  # This applies to the whole cluster, unless a slow node sheds webhooks.
+MOVE_BURST_S = 30.0
 
 
 @dataclass
@@ -37,6 +41,21 @@ class Move(NamedTuple):
     cell_id: str
     source: str
     target: str
+    collar_count: int
+
+
+class MoveBudget:
+    """Bounds the rate of moves, each of which makes the database read its collars twice."""
+
+    def __init__(self) -> None:
+        self._paid_until = -inf
+
+    def is_available(self, now: float) -> bool:
+        return now >= self._paid_until
+
+    def record_moves(self, moves: Iterable[Move], now: float) -> None:
+        cost_s = sum(move.collar_count for move in moves) / MOVED_COLLARS_PER_S
+        self._paid_until = min(max(self._paid_until, now - MOVE_BURST_S) + cost_s, now + MOVE_BURST_S)
 
 
 def place_ranches(
@@ -49,6 +68,11 @@ def place_ranches(
     """
     cells = dict(placement.cells)
     has_several_hosts = len(set(map(get_host, addresses))) > 1
+
+    @cache  # Thousands of cells share a few hundred pairs of nodes.
+    def needs_other_standby(holders: tuple[str, ...]) -> bool:
+        return has_several_hosts and get_host(holders[0]) in map(get_host, holders[1:])
+
     for ranch_id in ranch_ids:
         cell_id = cell_ids.get(ranch_id, ranch_id)
         known = cells.get(cell_id)
@@ -56,8 +80,8 @@ def place_ranches(
             known = cells[cell_id] = CellPlacement(cell_id, tuple(placement.find_nodes(cell_id, addresses)))
         elif known.cell_id != cell_id:
             known = cells[cell_id] = CellPlacement(cell_id, known.addresses)
-        owner, *standbys = known.addresses
-        if has_several_hosts and get_host(owner) in map(get_host, standbys):
+        if needs_other_standby(known.addresses):
+            owner = known.addresses[0]
             known = cells[cell_id] = CellPlacement(cell_id, tuple(select_holders(cell_id, owner, addresses)))
         cells[ranch_id] = known
     return {ranch_id: cells[ranch_id] for ranch_id in ranch_ids}
@@ -69,7 +93,7 @@ def apply_moves(
     """Make each target the standby of its cell or, if `is_complete`, the owner."""
     moved = {
         cell_id: CellPlacement(cell_id, (target, source) if is_complete else (source, target))
-        for cell_id, source, target in moves
+        for cell_id, source, target, _ in moves
     }
     return {ranch_id: moved.get(cell.cell_id, cell) for ranch_id, cell in cells.items()}
 
@@ -82,7 +106,8 @@ def sum_loads(
     cell_loads: dict[str, defaultdict[str, Load]] = {address: defaultdict(Load) for address in node_loads}
     for ranch_id, load in ranch_loads.items():
         if cell := placement.cells.get(ranch_id):
-            owner = placement.find_owner(ranch_id, node_loads)
+            if (owner := cell.addresses[0]) not in node_loads:
+                owner = placement.find_owner(ranch_id, node_loads)
             node_loads[owner].add_load(load)
             cell_loads[owner][cell.cell_id].add_load(load)
     return node_loads, cell_loads
@@ -121,7 +146,7 @@ def select_moves(
             if difference > tolerance and (
                 cell_id := _select_cell(cell_loads[source], ideal_rate, may_be_busy)
             ):
-                moves.append(Move(cell_id, source, target))
+                moves.append(Move(cell_id, source, target, cell_loads[source][cell_id].collar_count))
                 addresses.remove(source)
                 break
         else:

@@ -10,7 +10,15 @@ from contextlib import suppress
 import msgspec
 from msgspec import Struct
 
-from cuesta.node.membership.balancing import Load, Move, apply_moves, place_ranches, select_moves, sum_loads
+from cuesta.node.membership.balancing import (
+    Load,
+    Move,
+    MoveBudget,
+    apply_moves,
+    place_ranches,
+    select_moves,
+    sum_loads,
+)
 from cuesta.node.membership.capacities import Capacities
 from cuesta.node.membership.ownership import Ownership
 from cuesta.node.ranches.registry import Ranches
@@ -65,6 +73,7 @@ class Coordinator:
         self._link_revision: object = None  # The revision from which `_cell_ids` was computed.
         self._loads: dict[str, Load] = {}
         self._capacities = Capacities()
+        self._move_budget = MoveBudget()
         self._reported_runnable_time_s = loop_monitor.runnable_time_s
         self._unconfirmed_reports: list[LoadReport] = []
         self._prepared_moves: list[Move] = []
@@ -135,13 +144,14 @@ class Coordinator:
         placement = self._peers.placement  # It precedes the list of ranches, so a missing one is deleted.
         cells = apply_moves(await self._place_ranches(placement), completed, is_complete=True)
         moves = []
-        # A node that has never reported would seem idle, and a move makes the database read its cell twice.
-        is_measured = live_addresses <= self._measured_addresses
-        if now > self._frozen_until and is_measured and not self._database.is_throttled:
-            capacities, shedding = self._capacities.by_address, self._capacities.shedding_addresses
+        capacities, shedding = self._capacities.by_address, self._capacities.shedding_addresses
+        is_affordable = (shedding or self._move_budget.is_available(now)) and not self._database.is_throttled
+        # A node that has never reported would seem idle.
+        if now > self._frozen_until and live_addresses <= self._measured_addresses and is_affordable:
             moves = select_moves(Placement(cells=cells), self._loads, live_addresses, capacities, shedding)
         if await self._write_cells(placement, apply_moves(cells, moves, is_complete=False)):
             self._prepared_moves = moves
+            self._move_budget.record_moves(moves, now)
             for move in completed:
                 logger.info("cell_moved", **move._asdict())
 
