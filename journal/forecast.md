@@ -47,7 +47,7 @@ together cost accuracy: 82%, 83% and 82% on the same seeds.
 
 One node used at most 8 processes, observed the whole fleet before it answered, and pickled all gateways again for each cell. Three cells of
 `dawn` with every herd moving took 5.2 to 7.3 ms of CPU time a collar, without groups and without a late ranch. That is 7 minutes for a
-million collars on 16 cores, so the simulation stayed as it is, and only its distribution changed. No forecast of that size was run.
+million collars on 16 cores; at a load average of 100, it was 7.5 to 10.4 ms, or 10 minutes. So the simulation stayed as it is, and only its distribution changed. No forecast of that size was run.
 
 | Option | Verdict |
 |---|---|

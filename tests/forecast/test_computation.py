@@ -56,7 +56,7 @@ async def test_each_cell_is_predicted_once(monkeypatch, failing_address, expecte
 
     monkeypatch.setattr(computation.forecasts, "update_forecast", record_update)
     monkeypatch.setattr(computation, "_RETRY_DELAY_S", 0)
-    monkeypatch.setattr(computation.os, "sched_getaffinity", lambda _: {0, 1})
+    monkeypatch.setattr(computation, "list_usable_cpus", lambda: ["0", "1"])
     processes = Mock(predict_cell=lambda cell: cluster.predict_cell("local", cell))
     context = SimpleNamespace(database=None, live_view=cluster, prediction_processes=processes)
     await computation.compute_forecast(context, "id", cluster)

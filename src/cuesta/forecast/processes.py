@@ -1,16 +1,29 @@
 """Runs predictions in the processes of `python -m cuesta.forecast`, so that the caller loads no simulator."""
 
 import asyncio
+import os
 import sys
 from asyncio.subprocess import PIPE, Process
 from contextlib import suppress
+from pathlib import Path
+
+import psutil
 
 LENGTH_BYTES = 8  # Each message of either direction starts with its length.
 _IDLE_TIMEOUT_S = 10.0
+_MEMORY_BYTES_PER_PROCESS = 400 * 2**20  # This is about three times what a typical cell needs.
+_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
 class PredictionError(Exception):
     """The message is the output of the process."""
+
+
+def list_usable_cpus() -> list[str]:
+    """Name each CPU for whose process there is memory. All nodes of a machine use the same names."""
+    boot_id = _BOOT_ID_PATH.read_text().strip()
+    max_count = max(psutil.virtual_memory().available // _MEMORY_BYTES_PER_PROCESS, 1)
+    return [f"{boot_id}/{index}" for index in sorted(os.sched_getaffinity(0))[:max_count]]
 
 
 def add_length(message: bytes) -> bytes:

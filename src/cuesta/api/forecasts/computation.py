@@ -1,7 +1,6 @@
 """Spreads a forecast's cells over the idle CPU time of all nodes. The worker that accepted it coordinates."""
 
 import asyncio
-import os
 from collections import deque
 from contextlib import suppress
 from datetime import timedelta
@@ -12,7 +11,7 @@ import msgspec
 
 from cuesta.api.context import ApiContext
 from cuesta.api.forecasts.observation import FleetObserver
-from cuesta.forecast.processes import PredictionError
+from cuesta.forecast.processes import PredictionError, list_usable_cpus
 from cuesta.service.logs import logger
 from cuesta.storage.cooperative import forecasts
 from cuesta.storage.errors import RequestError, StoreUnavailableError
@@ -48,7 +47,7 @@ class _Computation:
 
     async def predict_ranches(self) -> list[dict[str, Any]]:
         """Return the forecasts of all ranches, the slowest first."""
-        addresses: list[str | None] = [None] * len(os.sched_getaffinity(0))
+        addresses: list[str | None] = [None] * len(list_usable_cpus())
         for peer_address, cpu_count in (await self._context.live_view.count_other_cpus()).items():
             addresses += [peer_address] * cpu_count
         while self._cells:  # A node that fails returns its cells, possibly after the others have finished.

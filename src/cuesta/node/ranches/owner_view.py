@@ -1,9 +1,7 @@
 """Implements the API's `LiveView` by asking each ranch's owner."""
 
 import asyncio
-import os
 from collections.abc import Callable, Sequence
-from pathlib import Path
 
 from msgspec import Struct
 
@@ -16,6 +14,7 @@ from cuesta.api.live_view import (
     RanchView,
 )
 from cuesta.domain.clock import Clock
+from cuesta.forecast.processes import list_usable_cpus
 from cuesta.node.membership.ownership import Ownership
 from cuesta.node.ranches.registry import Ranches
 from cuesta.protocol.fence import Assignment, Fence
@@ -29,16 +28,8 @@ from cuesta.service.runtime.loop_monitor import LoopMonitor
 
 RANCH_VIEW_PROCEDURE = "build_ranch_view"
 SURVEY_PROCEDURE = "build_survey"
-CPUS_PROCEDURE = "list_cpus"
+CPUS_PROCEDURE = "list_usable_cpus"
 PREDICTION_PROCEDURE = "predict_cell"
-
-_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
-
-
-def list_cpus() -> list[str]:
-    """Return a name for each CPU that this process may use, which is the same for all nodes of a machine."""
-    boot_id = _BOOT_ID_PATH.read_text().strip()
-    return [f"{boot_id}/{index}" for index in os.sched_getaffinity(0)]
 
 
 class RanchQuery(Struct, frozen=True):
@@ -112,7 +103,7 @@ class OwnerView:
 
     async def count_other_cpus(self) -> dict[str, int]:
         cpus_by_address = await self._peers.call_reachable(CPUS_PROCEDURE, None, list[str], SURVEY_TIMEOUT_S)
-        counted_cpus = set(list_cpus())
+        counted_cpus = set(list_usable_cpus())
         counts = {}
         for address, cpus in sorted(cpus_by_address.items()):
             counts[address] = len(set(cpus) - counted_cpus)

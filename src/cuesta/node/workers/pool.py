@@ -19,8 +19,9 @@ from typing import Any, NamedTuple
 from starlette.types import Message, Receive, Scope, Send
 
 from cuesta.api import ranch_delays, stalled_writes
+from cuesta.forecast.processes import list_usable_cpus
 from cuesta.node.node import Node
-from cuesta.node.ranches.owner_view import CPUS_PROCEDURE, PREDICTION_PROCEDURE, list_cpus
+from cuesta.node.ranches.owner_view import CPUS_PROCEDURE, PREDICTION_PROCEDURE
 from cuesta.node.workers.channel import Channel, ChannelError
 from cuesta.node.workers.fork_server import ForkServer
 from cuesta.node.workers.urgency import UrgentSlots, detect_urgency
@@ -201,7 +202,7 @@ class WorkerPool:
     def __init__(self, fork_server: ForkServer, node: Node) -> None:
         self._node = node
         self._bulk_worker = _Worker(fork_server, node, overload.BULK_WORKER_NICENESS)
-        node.connections.add_procedure(CPUS_PROCEDURE, None, lambda _: list_cpus())
+        node.connections.add_procedure(CPUS_PROCEDURE, None, lambda _: list_usable_cpus())
         node.connections.add_procedure(PREDICTION_PROCEDURE, bytes, self._bulk_worker.predict_cell)
         self._urgent_worker = self._bulk_worker
         self._stream_worker = _Worker(fork_server, node, 0)  # It starts with the first stream.

@@ -13,7 +13,7 @@ from cuesta.storage.plans.versions import LOADED_RECEIPT_COUNT
 
 BLOCK_SIZE = 32  # Such a block stays below the 2 kB from which PostgreSQL compresses a row.
 
-_BATCH_COLLAR_COUNT = 50  # Receipts and edits of these collars wait for the transaction.
+_BATCH_COLLAR_COUNT = 20  # Receipts and edits of these collars wait for the transaction.
 _SCAN_COLLAR_COUNT = 2000
 _LOCK_CLASS = int.from_bytes(b"pack")
 
