@@ -18,4 +18,13 @@ A host with only a database has no fleet key, by which an installation recognize
 
 ## Checks
 
-The tests render each kind of host, and each refusal.
+The tests render each kind of host, and each refusal. `python -m benchmarks.production_hosts --only layouts --collars 3000 --rate 100` ran once under systemd, on a machine that was three times overloaded:
+
+| Step | Duration, s | Longest gap between saved edits, s |
+|---|---|---|
+| From three equal hosts to four with ten nodes | 97 | 5.6 |
+| The primary's host loses power | 58 | 16.0 |
+| Back to three hosts, one of them without a node | 75 | 4.4 |
+
+`cuesta deploy check` passed on every host after each change, and P1 and P3 held for 7,351 edits. Of 73,137 webhooks, 994 got 503 during the failover, and 353 during the two changes; those were not traced.
+No deployment with the operator's own PostgreSQL has been installed; only its rendering and its checks were tested.
