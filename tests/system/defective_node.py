@@ -11,7 +11,7 @@ from cuesta.protocol.fence import Fence
 from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.schema.edits import EditRequest
-from cuesta.storage.collars import animals
+from cuesta.storage.collars import animal_states
 from cuesta.storage.delivery import claims
 from cuesta.storage.escapes import escapes
 from cuesta.storage.operations import editing, saving
@@ -98,7 +98,7 @@ def discard_escapes():
 
 
 def hide_unfenced_animals():
-    animals.get_animal_state = lambda *_, **__: "inside"
+    animal_states.get_animal_state = lambda *_, **__: "inside"
 
 
 DEFECTS = {
