@@ -100,3 +100,10 @@ async def test_a_throttled_class_pauses_between_transactions_but_waits_for_no_bl
         clock.now += step_s
         await run_timers()
         assert (second.done(), third.done()) == expected
+
+
+def test_only_limited_work_asks_for_a_new_measurement(clock):
+    queue = AdmissionQueue(5)
+    assert not any(map(queue.needs_sample, WorkClass))
+    clock.now += 2
+    assert set(filter(queue.needs_sample, WorkClass)) == set(WorkClass) - {WorkClass.URGENT}

@@ -13,7 +13,7 @@ from enum import Enum
 from math import inf
 from typing import NamedTuple
 
-SAMPLE_INTERVAL_S = 1.0  # A process that runs transactions measures the commit time at least this often.
+_SAMPLE_INTERVAL_S = 1.0  # A process with limited work measures the commit time at least this often.
 _DOUBLINGS_PER_S = 1.5  # A limit rises at this rate without a delay, and falls at it from twice the target.
 _BASELINE_DRIFT = 0.0005  # In seconds per second. A slower standby or disk becomes the baseline.
 # A longer transaction leaves the adaptive limit, because it probably waits for a lock or for its client.
@@ -84,7 +84,7 @@ class _ClassQueue:
 
 class AdmissionQueue:
     def __init__(self, pool_size: int) -> None:
-        self.sampled_at = time.monotonic()
+        self._sampled_at = time.monotonic()
         self._pool_size = pool_size
         self._shared_count = max(pool_size - 1, 1)
         self._queues = {
@@ -106,13 +106,17 @@ class AdmissionQueue:
         waiting = self._queues[work_class].waiting
         return time.monotonic() - waiting[0].since if waiting else 0.0
 
+    def needs_sample(self, work_class: WorkClass) -> bool:
+        """Urgent work has no limit to update, so the heartbeats of an idle process commit nothing."""
+        return work_class is not WorkClass.URGENT and time.monotonic() - self._sampled_at > _SAMPLE_INTERVAL_S
+
     def record_commit_time(self, duration_s: float) -> None:
         """`duration_s` is measured in the primary, so neither the network nor this event loop adds to it."""
         now = time.monotonic()
-        elapsed_s, self.sampled_at = now - self.sampled_at, now
+        elapsed_s, self._sampled_at = now - self._sampled_at, now
         self._baseline_s = min(duration_s, self._baseline_s + _BASELINE_DRIFT * elapsed_s)
         for queue in self._queues.values():
-            queue.update_limit(duration_s - self._baseline_s, min(elapsed_s, SAMPLE_INTERVAL_S))
+            queue.update_limit(duration_s - self._baseline_s, min(elapsed_s, _SAMPLE_INTERVAL_S))
 
     async def acquire(self, work_class: WorkClass, deadline: float | None) -> Slot:
         """Raise TimeoutError if no slot is granted by `deadline` on the event loop's clock."""

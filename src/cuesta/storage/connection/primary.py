@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 import asyncpg
 import msgspec
 
-from cuesta.storage.connection.admission import SAMPLE_INTERVAL_S, AdmissionQueue, Slot, WorkClass
+from cuesta.storage.connection.admission import AdmissionQueue, Slot, WorkClass
 
 if TYPE_CHECKING:
     Connection: TypeAlias = asyncpg.Connection[asyncpg.Record]
@@ -165,10 +165,7 @@ class Primary:
                 raise ConnectionError(self._failure) from error
             raise
         self._release(slot, connection, is_reusable=True)
-        if (
-            time.monotonic() - self.admission.sampled_at > SAMPLE_INTERVAL_S
-            and not self._barrier_lock.locked()
-        ):
+        if self.admission.needs_sample(work_class) and not self._barrier_lock.locked():
             self.schedule_barrier()
 
     async def _configure_session(self, connection: Connection, settings: Settings | None) -> None:
