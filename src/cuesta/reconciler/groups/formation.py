@@ -29,7 +29,6 @@ _MIN_LIFETIME_S = 6 * 3600.0
 _MIN_FITTING_FRACTION = 0.75
 _MAX_GROWTH = 2.0  # Groups keep up to this many slots per member for the collars that were not heard yet.
 _SMALL_MEMBER_COUNT = 8
-_MAX_SLOT_WAIT_S = 3600.0
 _MAX_SMALL_GROUP_COUNT = 2  # A herd with more small groups has them merged.
 
 _Result = TypeVar("_Result")
@@ -214,8 +213,6 @@ class Formation:
             for partition in list(self._partition_herd(batch, growth_factor, channels, now)):
                 yield
                 collars = partition.collars
-                if self._should_wait(partition, kept_records + new_records, now):
-                    continue
                 record = GroupRecord(
                     group=self._create_group(partition, kept_records + new_records, channels, random),
                     dev_euis=tuple(collar.record.dev_eui for collar in collars),
@@ -227,23 +224,6 @@ class Formation:
                 if len(new_records) == _MAX_NEW_GROUP_COUNT:
                     return new_records
         return new_records
-
-    def _should_wait(self, partition: _Partition, records: list[GroupRecord], now: float) -> bool:
-        """Collisions hide gateways, so a few collars can seem to be apart from a group that will fit them."""
-        herd_id = partition.collars[0].record.herd_id
-        return (
-            partition.slot_plan.is_compact
-            and len(partition.collars) < _SMALL_MEMBER_COUNT
-            and any(
-                now - record.created_at < _MAX_SLOT_WAIT_S
-                and len(record.dev_euis) < self._layout.get_capacity(record.group.schedule)
-                and self._get_herd_id(record) == herd_id
-                for record in records
-            )
-        )
-
-    def _get_herd_id(self, record: GroupRecord) -> str:
-        return next((collar.record.herd_id for collar in self._iterate_collars(record)), "")
 
     def _list_collar_batches(self) -> list[list[CollarState]]:
         collars = list(self._roster.collars.values())
@@ -294,7 +274,7 @@ class Formation:
         herd_id = collars[0].record.herd_id
         neighbour_schedules, herd_schedules = [], []
         for record in other_records:
-            other_herd_id = self._get_herd_id(record)
+            other_herd_id = next((collar.record.herd_id for collar in self._iterate_collars(record)), "")
             if channels.share_gateway(herd_id, other_herd_id):
                 neighbour_schedules.append(record.group.schedule)
             if other_herd_id == herd_id:
