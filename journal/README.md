@@ -22,6 +22,8 @@ each named after its symptom.
 - [Delivering signed group messages](signed-group-delivery.md)
 - [Where the time goes with signed groups](dawn-with-signed-groups.md)
 - [Why protocol 3 is slower in a storm](long-reports-in-a-storm.md)
+- [Compact groups, for full uplink channels](compact-groups.md)
+- [Setting up groups sooner](faster-set-ups.md)
 - [Does a stolen collar cost only time?](stolen-collars.md)
 - [One frame for a group of collars](group-delivery.md)
 - [One stolen collar could give its group a fence](group-key-forgery.md)

@@ -32,6 +32,8 @@ These are the uplinks of the slowest collar in each of the six cells of seed 3.
 
 ## Next
 
+[Compact groups](compact-groups.md) has what became of these.
+
 1. A tagged receipt of 13 bytes, whose version follows from the status digest, so that the shorter slots can return.
 2. At SF11 and SF12, one detail for each report instead of all, with the capabilities first.
 3. A member that is not heard must change its slot or channel relative to other groups.
