@@ -35,7 +35,7 @@ Six members in a slot leave unicast two answers for them, so small groups keep t
 | 20: split one minute before | 7.0 | 8.7 |
 | 38 | 6.5 | 7.8 |
 
-The last two are slower now, mostly for lack of airtime. The cause was not found. A limit of 64 members gave 9.8 and 7.7, and no regrouping during a rollout gave 8.7 and 8.1.
+Seeds 11 and 29, which were not used for tuning, take 8.5 and 7.6. Seeds 20 and 38 are slower now, mostly for lack of airtime. The cause was not found. A limit of 64 members gave 9.8 and 7.7, and no regrouping during a rollout gave 8.7 and 8.1.
 
 ## Two commands were deleted
 
@@ -58,3 +58,4 @@ None costs more than time, so the format is unchanged. `tests/protocol/v3/test_s
 
 Prompts and a second acknowledgement now depend on the group being compact, and no longer on its data rate. That took seed 6 from 39 to 30 minutes. Eight acknowledgements on lossy gateways
 showed no gain (38), because 12 of the 15 slowest collars had lost frames, and not receipts.
+Seeds 33 and 51, which were not used for tuning, take 11 and 23 with the later changes to tests and set-ups.
