@@ -27,4 +27,5 @@ The tests render each kind of host, and each refusal. `python -m benchmarks.prod
 | Back to three hosts, one of them without a node | 75 | 4.4 |
 
 `cuesta deploy check` passed on every host after each change, and P1 and P3 held for 7,351 edits. Of 73,137 webhooks, 994 got 503 during the failover, and 353 during the two changes; those were not traced.
+The upgrade from 0.4.2 (`--only upgrade`) passed in the same way, with P1 and P3 held for 5,900 edits. Its 9,569 refused webhooks fall in the partition of the last old host, and in the exclusive migration.
 No deployment with the operator's own PostgreSQL has been installed; only its rendering and its checks were tested.

@@ -8,6 +8,7 @@ import asyncio
 import random
 import time
 from dataclasses import replace
+from functools import cached_property
 from typing import NamedTuple
 
 from cuesta.api.context import ApiContext
@@ -39,8 +40,6 @@ _ASSESSMENT_PACE = _Pace(1, 2, 300)  # This applies to the warnings of a herd wh
 class ViewHub:
     def __init__(self, context: ApiContext) -> None:
         self._context = context
-        # Ticks get a connection before the reads that can wait.
-        self._read_context = replace(context, database=context.database.create_view(WorkClass.READ))
         self._views: dict[str, WatchedRanch] = {}
         self._weight = 0.0
         self._snapshot: Snapshot | None = None
@@ -48,6 +47,11 @@ class ViewHub:
         self._waiting: dict[WatchedRanch, None] = {}  # These views await a reload, in order.
         self._reports: asyncio.Task[None] | None = None
         self._heartbeats: asyncio.Task[None] | None = None
+
+    @cached_property
+    def _read_context(self) -> ApiContext:
+        """Ticks get a connection before the reads that can wait."""
+        return replace(self._context, database=self._context.database.create_view(WorkClass.READ))
 
     def add_subscriber(self, ranch_id: str, subscriber: Subscriber) -> None:
         if self._heartbeats is None:
