@@ -48,7 +48,7 @@ best gateway has sent seven frames in 20 minutes. Priming it only after an edit 
 ## Wrong guesses
 
 - **Cancelling the latest delay would suffice**, because the server schedules a frame six seconds after its burst. Probably other groups' uplinks arrive in the half second
-  between the last webhook and the scheduling. All members then miss the frame together, and three missed tests excluded the gateway for a day.
+  between the last webhook and the scheduling. All members then miss the frame together, and three such tests exclude a gateway for a day.
 - **The members' median always corrects GPS time.** With clock errors of 100 ms it made 44% of the members pass their tests by chance, so the ranch kept its useless
   groups. The offset now applies only if the members agree.
 - The benchmark's uplinks carried the GPS time of their start. Nothing had read it, and its groups then missed every frame.
