@@ -196,7 +196,7 @@ class VirtualNode:
 @cache
 def _create_api():
     """All sequences of a process share the routes, and each sets its own context."""
-    return create_app(None, _SETTINGS, None, None)
+    return create_app(Database("postgresql://unused"), _SETTINGS, None, None)
 
 
 def _bypass_subprocess(module, parse_file):
