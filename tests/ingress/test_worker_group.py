@@ -9,7 +9,7 @@ import pytest
 
 from cuesta.ingress import worker_group
 from cuesta.ingress.http_server import HttpServer
-from cuesta.ingress.worker_group import LOAD_WINDOW_S, MIN_REDUCTION_INTERVAL_S, WorkerGroup
+from cuesta.ingress.worker_group import ADJUSTMENT_INTERVAL_S, LOAD_WINDOW_S, WorkerGroup
 
 REQUEST = b"POST /north HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}"
 
@@ -27,17 +27,25 @@ def record_loads(group, total_load, start, duration_s):
 @pytest.mark.parametrize(("total_load", "expected_count"), [(0.0, 1), (0.4, 1), (1.2, 3), (2.8, 6), (9.0, 6)])
 def test_the_load_decides_how_many_processes_stay_active(total_load, expected_count):
     group = WorkerGroup(6)
-    record_loads(group, total_load, time.monotonic(), 4 * MIN_REDUCTION_INTERVAL_S)
+    record_loads(group, total_load, time.monotonic(), 4 * ADJUSTMENT_INTERVAL_S)
     assert group.active_count == expected_count
     assert {group.select_worker(key) for key in range(100)} == set(range(expected_count))
 
 
+@pytest.mark.parametrize(("total_load", "expected_count"), [(0.55, 1), (0.75, 2)])
+def test_a_high_mean_load_activates_another_process_before_saturation(total_load, expected_count):
+    group = WorkerGroup(6)
+    now = record_loads(group, 0.1, time.monotonic(), 2 * ADJUSTMENT_INTERVAL_S)
+    record_loads(group, total_load, now, 4 * ADJUSTMENT_INTERVAL_S)
+    assert group.active_count == expected_count
+
+
 def test_one_saturated_window_activates_all_processes_for_seconds():
     group = WorkerGroup(6)
-    now = record_loads(group, 0.1, time.monotonic(), 2 * MIN_REDUCTION_INTERVAL_S)
+    now = record_loads(group, 0.1, time.monotonic(), 2 * ADJUSTMENT_INTERVAL_S)
     assert group.active_count == 1
     now = record_loads(group, 1.0, now, LOAD_WINDOW_S)
-    record_loads(group, 0.1, now, MIN_REDUCTION_INTERVAL_S / 2)
+    record_loads(group, 0.1, now, ADJUSTMENT_INTERVAL_S / 2)
     assert group.active_count == 6
 
 

@@ -17,7 +17,8 @@ LOAD_WINDOW_S = 0.1
 # A load is the fraction of the time in which a process does not wait for webhooks.
 SATURATED_LOAD = 0.8
 TARGET_LOAD = 0.5
-MIN_REDUCTION_INTERVAL_S = 3.0
+_MAX_MEAN_LOAD = 0.6  # Beyond this, reading a batch delays its first webhooks by many milliseconds.
+ADJUSTMENT_INTERVAL_S = 3.0
 _LOAD_SMOOTHING_S = 1.0
 _KEY = struct.Struct("I")
 
@@ -62,13 +63,15 @@ class WorkerGroup:
         self._measured_at[index] = now
         if load > SATURATED_LOAD:
             self._set_active_count(self.worker_count, now)
-        elif now > self._changed_at[0] + MIN_REDUCTION_INTERVAL_S:
+        elif now > self._changed_at[0] + ADJUSTMENT_INTERVAL_S:
             total_load = sum(
                 mean_load
                 for mean_load, measured_at in zip(self._mean_loads, self._measured_at, strict=True)
                 if measured_at > now - _LOAD_SMOOTHING_S
             )
-            self._set_active_count(min(max(ceil(total_load / TARGET_LOAD), 1), self.active_count), now)
+            is_busy = total_load > _MAX_MEAN_LOAD * self.active_count
+            max_count = self.worker_count if is_busy else self.active_count
+            self._set_active_count(min(max(ceil(total_load / TARGET_LOAD), 1), max_count), now)
 
     def send_connection(self, index: int, client_socket: socket.socket, key: int) -> bool:
         """Return False if the process at `index` is behind or has stopped receiving."""
