@@ -14,6 +14,7 @@ from cuesta.geometry.files.export import export_csv, export_geojson, export_kml
 from cuesta.schema.base import RanchId
 from cuesta.schema.features import COLLECTION_PATHS, ExportFormat
 from cuesta.storage.collars import collar_states
+from cuesta.storage.connection.database import BULK_TIMEOUT_S
 from cuesta.storage.ranches import features
 
 router = create_router("files")
@@ -62,7 +63,7 @@ for _kind, _collection in COLLECTION_PATHS.items():
 
 @router.get("/exports/status.csv", response_class=Response, responses={200: {"content": {"text/csv": {}}}})
 async def export_status(context: Context, ranch_id: RanchId) -> Response:
-    async with context.read_ranch(ranch_id) as ranch:
+    async with context.read_ranch(ranch_id, BULK_TIMEOUT_S) as ranch:
         records = await collar_states.list_collars(ranch, limit=_ALL_ROWS)
     content = await asyncio.to_thread(export_csv, _STATUS_COLUMNS, map(_build_status_row, records))
     return build_download(content, "text/csv", f"{ranch_id}-status.csv")

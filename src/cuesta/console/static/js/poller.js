@@ -1,5 +1,6 @@
 const DEFAULT_INTERVAL_MS = 2_000;
 const MIN_IDLE_MS = 500;
+const MAX_RETRY_DELAY_MS = 10_000;
 // With the default interval, a page stops trusting its data 4.5 s after it requested them.
 const MAX_LOAD_DURATION_MS = 2_500;
 
@@ -17,8 +18,9 @@ export class Poller {
   #loadTimer = null;
   #expiryTimer = null;
   #sequence = 0;
+  #key;
 
-  /** `options` is { load(previousData), onChange(), signal, intervalMs? }. `signal` stops the poller. */
+  /** `options` is { load(previousData), onChange(), signal, intervalMs?, getKey? }. `signal` stops the poller. */
   constructor(options) {
     this.#options = options;
     const { signal } = options;
@@ -35,6 +37,7 @@ export class Poller {
   async refresh() {
     const { load, onChange, signal, intervalMs = DEFAULT_INTERVAL_MS } = this.#options;
     if (signal.aborted) return;
+    this.#key = this.#options.getKey?.();
     const sequence = this.#cancelPendingLoad();
     const startedAt = Date.now(); // Unlike performance.now(), this advances while the device sleeps.
     const outcome = await load(this.data).then(
@@ -47,8 +50,14 @@ export class Poller {
     Object.assign(this, outcome, { isCurrent: !outcome.error && expiryMs > 0 });
     clearTimeout(this.#expiryTimer);
     this.#expiryTimer = setTimeout(() => this.#expireData(), expiryMs);
-    this.#loadTimer = setTimeout(() => this.refresh(), Math.max(MIN_IDLE_MS, nextLoadMs));
+    const retryMs = outcome.error?.isTransient ? Math.min(nextLoadMs, MAX_RETRY_DELAY_MS) : nextLoadMs;
+    this.#loadTimer = setTimeout(() => this.refresh(), Math.max(MIN_IDLE_MS, retryMs));
     onChange();
+  }
+
+  /** Load now if `getKey()` has changed. Data that follows the pushed view thus needs no short interval. */
+  checkKey() {
+    if (!document.hidden && this.#options.getKey?.() !== this.#key) this.refresh();
   }
 
   #cancelPendingLoad() {

@@ -21,7 +21,7 @@ import { RANCH_ROUTES } from "./routes.js";
 import { TabbedPage } from "./tabbed-page.js";
 import { createTopBar } from "./top-bar.js";
 
-const BANNER_POLL_INTERVAL_MS = 60_000;
+const BANNER_POLL_INTERVAL_MS = 300_000;
 const LOST_DEVICE_BANNER_MS = 7 * 86_400_000;
 const TAB_LABELS = {
   herds: translate("Herds"),

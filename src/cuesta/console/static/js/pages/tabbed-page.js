@@ -66,6 +66,7 @@ export class TabbedPage {
     if (store.state) map.showState(store.state);
     else if (!this.#target?.opensWithoutState) return;
     if (this.#target?.createView) this.#view ??= this.#openView();
+    for (const poller of this.#viewPollers) poller.checkKey();
     this.#view?.update?.();
   }
 
@@ -107,8 +108,8 @@ export class TabbedPage {
     return {
       ...this.#context,
       signal,
-      startPoller: (load, intervalMs) => {
-        this.#viewPollers.push(new Poller({ load, intervalMs, signal, onChange: () => this.#view.update() }));
+      startPoller: (load, intervalMs, getKey) => {
+        this.#viewPollers.push(new Poller({ load, intervalMs, getKey, signal, onChange: () => this.#view.update() }));
         return this.#viewPollers.at(-1);
       },
       /** Reload everything. Call it after each change that the view saves. */

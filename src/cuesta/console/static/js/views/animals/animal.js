@@ -34,12 +34,21 @@ import {
 } from "./animal-actions.js";
 import { createDeliveryTrace } from "./delivery-trace.js";
 
+const PLAN_INTERVAL_MS = 30_000;
+const TRACE_INTERVAL_MS = 10_000;
+const PLAN_FIELDS = ["herd_id", "desired_version", "due_version", "is_penned"];
 const DELIVERY_TONES = { confirmed: "good", waiting: "waiting", unassigned: "neutral" };
 
 export function createAnimalView(context, devEui) {
   const { api, store, map, buildLink } = context;
-  const poller = context.startPoller(() => api.get(["collars", devEui, "plan"]));
-  const tracePoller = context.startPoller(() => api.get(["collars", devEui, "trace"]));
+  const startPoller = (name, intervalMs, fields) =>
+    context.startPoller(
+      () => api.get(["collars", devEui, name]),
+      intervalMs,
+      () => fields.map((field) => store.findCollar(devEui)?.[field]).join(),
+    );
+  const poller = startPoller("plan", PLAN_INTERVAL_MS, PLAN_FIELDS);
+  const tracePoller = startPoller("trace", TRACE_INTERVAL_MS, [...PLAN_FIELDS, "last_contact_at"]);
   const element = createStack();
   let isMapFitted = false;
 

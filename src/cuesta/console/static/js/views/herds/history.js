@@ -16,13 +16,17 @@ import { classifyMoves, describeAnimals, describeFenceChange } from "../../opera
 import { describeAuthor, getAnimalName, getChangeName, getFenceName } from "../../status.js";
 import { createProofCard } from "../proof-card.js";
 
+const POLL_INTERVAL_MS = 30_000;
 const PAGE_SIZE = 20;
 
 export function createHistoryView(context, herdId) {
   const { api, store, buildLink, startPoller } = context;
   const content = createStack();
   let pageCount = 1;
-  const poller = startPoller(loadChanges);
+  const poller = startPoller(loadChanges, POLL_INTERVAL_MS, () => {
+    const herd = store.findHerd(herdId);
+    return [herd?.version, herd?.last_change?.id, herd?.collar_count, herd?.penned_count].join();
+  });
 
   /** Changes are immutable, so older pages are read again only after a new change. */
   async function loadChanges(previous) {
