@@ -92,6 +92,20 @@ collars joined over the air, and none was in a group.
 
 Two networks sent SF12 fragments through one gateway: 58 s of airtime undeclared, and 25 s of the 36 allowed when declared.
 
+`cuesta bench --networks`, patched for 7,000 ranches of 6 collars, ran 2 nodes at 1,000 uplinks a second for 30 s. The runs
+alternated, on a machine with a load average of 70 to 140:
+
+| CPU time per uplink, µs | First run | Second run |
+|---|---|---|
+| One network | 2,259 | 2,554 |
+| 200 networks | 2,446 | 2,740 |
+
+200 networks cost 7 to 8% more in both pairs, but equal runs differ by 12 to 13%, so **this does not show that they are free**.
+Timed alone, finding the network and rewriting an uplink's ids takes 1.4 µs. Repeat the comparison on a quiet machine.
+
+`interop` on the real ChirpStack confirmed 400 of 400 assignments without a violation, with a p99 of 11.3 minutes. On The Things
+Stack, my timeout of 20 minutes ended it at 399 of 400, unchecked.
+
 ## What failed
 
 - The first test of the shared gateway passed for the wrong reason: it sent its uplinks within milliseconds, so the gateway's
