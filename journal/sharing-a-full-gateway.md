@@ -55,6 +55,10 @@ lacks the busy consumer, the backhaul delay, derived GPS time and regrouping, so
 | Geometric mean of all 27 | 16.3 | 10.2, or 0.63 times that |
 | The same for whole herds | 28.0 | 17.3, or 0.62 times that |
 
+The mixture of 45 minutes (seed 4013) had taken 19 with 0.4.2, so it was traced afterwards, and is no longer an unseen seed. The server's API was down for three minutes.
+Each refused frame counted as a miss, so whole groups lost their reservations and queued for unicast. Refusals now end the reservations only once they span a cycle,
+which gave 18 minutes. Pausing a refusing gateway for 25 s instead of 120 changed only that one of six runs, to 15, and was not kept. The table is from before this change.
+
 ## Where the time goes
 
 A release in mid-rollout on a cluster: 6,000 collars, a tenth of them without groups, one dead gateway, seed 903. Times are seconds from the farmer's attempt.

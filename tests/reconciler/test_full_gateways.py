@@ -80,6 +80,19 @@ def test_collars_with_small_reports_get_a_lost_set_up_again():
     assert sum(bool(firmware.membership) for firmware in herd.firmwares) >= COLLAR_COUNT - 1
 
 
+def test_group_frames_resume_after_an_outage_in_mid_transfer():
+    herd = Herd("fleet.collar_count=100")
+    burst_s = find_idle_burst_s(herd.advance(SETTLED_S + 2000), SETTLED_S + 2100)
+    herd.advance(burst_s - 50)
+    assign_release(herd)
+    herd.advance(burst_s + 20)
+    herd.run.cell.send_multicast_frame = lambda _: False
+    herd.advance(burst_s + 200)
+    del herd.run.cell.send_multicast_frame
+    herd.advance(burst_s + 500)
+    assert sum(collar.record.confirmed_version for collar in herd.collars) > 90
+
+
 def test_edit_that_replaces_an_unconfirmed_release_stays_urgent():
     herd = Herd("collar.group_fraction=0").advance(SETTLED_S)
     collar, deliveries = herd.collars[0], herd.reconciler._dispatcher.backlog.by_collar

@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from cuesta.protocol.report import TransferState
+from cuesta.protocol.v3.bursts import ROUNDS_PER_CYCLE
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.groups.messages import OutgoingMessage
 from cuesta.reconciler.groups.roster import Member
@@ -23,8 +24,8 @@ class MemberTransfer(Struct, gc=False):
     prompted_rounds: frozenset[int] = frozenset()  # Those of them whose frame was addressed to the member.
     unheard_count: int = 0  # The member was expected in this many bursts since then.
     tried_gateway_ids: frozenset[str] = frozenset()  # They have sent a frame since the last progress.
-    # The consecutive reports without progress after a sent or reserved frame, and the refused frames.
-    miss_count: int = 0
+    miss_count: int = 0  # The consecutive reports without progress after a sent or reserved frame.
+    refused_rounds: tuple[int, ...] = ()  # One entry for each frame that was refused meanwhile.
     has_reservation: bool = False  # A gateway was reserved for the window after the latest report.
     has_foreign_frames: bool = False  # The member has collected a message that no node seems to have sent.
     has_failed: bool = False  # A message or a unicast body has failed, so only a whole unicast body will do.
@@ -41,13 +42,19 @@ class MemberTransfer(Struct, gc=False):
     @property
     def needs_unicast(self) -> bool:
         has_missed_tests = len(self.member.failed_gateway_ids) >= SUSPICIOUS_TEST_COUNT
-        return self.miss_count >= MAX_MISS_COUNT or has_missed_tests or not self.may_reserve
+        return (
+            self.miss_count + len(self.refused_rounds) >= MAX_MISS_COUNT
+            or has_missed_tests
+            or not self.may_reserve
+        )
 
     @property
     def may_reserve(self) -> bool:
-        """A round that a full gateway has left out is no miss, because unicast is no remedy for it."""
+        """Unicast is no remedy for a full gateway, or for an outage that ends within a cycle."""
+        refused_rounds = self.refused_rounds
         return not (
             self.miss_count >= _MAX_RESERVING_MISS_COUNT
+            or (refused_rounds and refused_rounds[-1] - refused_rounds[0] >= ROUNDS_PER_CYCLE)
             or self.has_foreign_frames
             or self.has_failed
             or self.collar.progress.state is TransferState.RECEIVING
@@ -73,7 +80,7 @@ class MemberTransfer(Struct, gc=False):
                 self.has_failed = True
         self.has_failed |= self.delivery.has_failed
         if held_count > self.held_count:
-            self.miss_count, self.tried_gateway_ids = 0, frozenset()
+            self.miss_count, self.refused_rounds, self.tried_gateway_ids = 0, (), frozenset()
         else:
             self.miss_count += expects_progress
         self.held_count, self.unheard_count = held_count, 0

@@ -180,7 +180,8 @@ class GroupSender:
             need.probability = probability
             need.transfer.sent_rounds = sent_rounds
             need.transfer.prompted_rounds &= sent_rounds
-            need.transfer.miss_count += 1
+            need.transfer.refused_rounds += (self._round_index,)
+            need.transfer.has_reservation = False
 
     def _evaluate_burst(self, now: float) -> None:
         joined = [pair for pair in self._roster.iterate_collars(self.state) if pair[0].has_joined(pair[1])]
