@@ -27,7 +27,18 @@ Full-rate set-ups had [failed before](group-delivery.md), because test frames fo
 
 Six members in a slot leave unicast two answers for them, so small groups keep their earlier, thinner slots.
 
+**Wrong guess: 128 members everywhere.** It suited every workload without a thief. But unicast reaches only about six members of a burst, so an attacked herd in one group is slower.
+Groups now exceed 64 members only from 250 collars for each gateway. The table has the last collar of each of the ten attacked herds of `dawn`, with seeds 1 and 2 and five thieves each.
+
+| Groups | Minutes | Herds later than by unicast without a thief |
+|---|---|---|
+| Before this work | 8 to 19 | None |
+| Up to 128 | 12 to 30 | Two, by 4 minutes each |
+| Up to 64, as now | 11 to 21 | One, by 2 minutes |
+
 ## Herds that were regrouped
+
+These runs still had up to 128 members everywhere.
 
 | Seed of `benchmarks.hard_scenarios` | Before these changes | After |
 |---|---|---|

@@ -310,7 +310,7 @@ def test_bursts_end_within_the_listening_limit_and_do_not_overlap(
     layout = BurstLayout(DeliverySettings())
     schedules = []
     random = Random(1)
-    plan = SlotPlan(spreading_factor, channel_count, is_compact)
+    plan = SlotPlan(spreading_factor, channel_count, is_compact, is_large=True)
     member_count = layout.get_max_member_count(plan)
     for _ in range(30):
         schedule = layout.build_schedule(plan, member_count)
@@ -353,7 +353,7 @@ def test_receipt_fits_the_slot_of_a_burst(spreading_factor):
 def test_herd_whose_collars_are_heard_late_still_forms_few_groups():
     herd = Herd("fleet.collar_count=100", "radio.frame_loss_probability=0.6").advance(-1)
     assert len(herd.roster.members) > 90
-    assert len(herd.roster.groups) == 1
+    assert len(herd.roster.groups) == 2
 
 
 @pytest.mark.parametrize(("collar_count", "is_compact"), [(40, False), (360, True)])
@@ -367,6 +367,12 @@ def test_groups_are_compact_only_where_reports_fill_the_channels(collar_count, i
     assert {state.group.schedule.is_compact for state in herd.roster.groups.values()} == {is_compact}
     report = herd.deliver_edit()
     assert report.groups.assignment_count > 0.9 * report.assignment_count
+
+
+@pytest.mark.parametrize(("collar_count", "is_large"), [(200, False), (300, True)])
+def test_groups_exceed_64_members_only_on_a_crowded_gateway(collar_count, is_large):
+    herd = Herd(f"fleet.collar_count={collar_count}", "fleet.gateway_count=1").advance(-6000)
+    assert (max(len(state.members) for state in herd.roster.groups.values()) > 64) == is_large
 
 
 def test_set_ups_use_the_whole_rate_of_a_gateway():

@@ -39,6 +39,7 @@ class SlotPlan(NamedTuple):
     spreading_factor: int  # That of the slowest member
     channel_count: int = MIN_CHANNEL_COUNT
     is_compact: bool = False
+    is_large: bool = False  # A large group needs fewer frames, but unicast takes longer to replace them.
 
 
 class BurstLayout:
@@ -50,7 +51,8 @@ class BurstLayout:
 
     def get_max_member_count(self, plan: SlotPlan) -> int:
         members_per_slot = min(plan.channel_count, MAX_MEMBERS_PER_SLOT)
-        return min(self._get_max_slot_count(plan) * members_per_slot, MAX_MEMBER_COUNT)
+        limit = MAX_MEMBER_COUNT if plan.is_large else _MEDIUM_MEMBER_COUNT
+        return min(self._get_max_slot_count(plan) * members_per_slot, limit)
 
     def build_schedule(self, plan: SlotPlan, member_count: int) -> BurstSchedule:
         """Return a schedule that still needs `place_burst`."""

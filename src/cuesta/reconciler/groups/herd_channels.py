@@ -11,6 +11,7 @@ from cuesta.reconciler.groups.burst_layout import MIN_CHANNEL_COUNT, SlotPlan
 _MIN_COMPACT_LOAD = 0.25
 # Full channels hide collars from the count. Further ones that were never heard are probably not in use.
 _MAX_UNHEARD_RATIO = 2.0
+_MIN_CROWDED_COLLAR_COUNT = 250  # With so many collars for each gateway, its frames are the limit.
 
 
 class HerdChannels:
@@ -36,12 +37,17 @@ class HerdChannels:
     def plan_slots(self, herd_id: str, spreading_factor: int) -> SlotPlan:
         """Only uplinks of one spreading factor collide."""
         channel_count = max(len(self._frequencies_hz[herd_id]), MIN_CHANNEL_COUNT)
-        collar_count = sum(
-            count
-            for (other_herd_id, other_factor), count in self._collar_counts.items()
-            if other_factor == spreading_factor and self.share_gateway(herd_id, other_herd_id)
-        )
         unheard_ratio = min(self._unheard_count / max(self._collar_counts.total(), 1), _MAX_UNHEARD_RATIO)
-        airtime_ms = collar_count * (1 + unheard_ratio) * BURST_SLOT_DURATIONS_MS[spreading_factor]
-        load = airtime_ms / (channel_count * CYCLE_MS)
-        return SlotPlan(spreading_factor, channel_count, is_compact=load >= _MIN_COMPACT_LOAD)
+        counts_by_factor: dict[int, float] = defaultdict(float)
+        gateway_ids: set[str] = set()
+        for (other_herd_id, other_factor), count in self._collar_counts.items():
+            if self.share_gateway(herd_id, other_herd_id):
+                counts_by_factor[other_factor] += count * (1 + unheard_ratio)
+                gateway_ids |= self._gateway_ids[other_herd_id]
+        airtime_ms = counts_by_factor[spreading_factor] * BURST_SLOT_DURATIONS_MS[spreading_factor]
+        return SlotPlan(
+            spreading_factor,
+            channel_count,
+            is_compact=airtime_ms >= _MIN_COMPACT_LOAD * channel_count * CYCLE_MS,
+            is_large=sum(counts_by_factor.values()) >= _MIN_CROWDED_COLLAR_COUNT * len(gateway_ids),
+        )
