@@ -114,6 +114,8 @@ each named after its symptom.
 - [A node's periodic work](periodic-work.md)
 - [The cost of reading a herd](herd-reads.md)
 - [The collars' change feed](change-feed.md)
+- [Pushing a ranch's changes to its consoles](pushed-views.md)
+- [The staff's overview and search in a large fleet](staff-reads.md)
 - [One stream of all ranches' events](cooperative-stream.md)
 - [Shared batches and locked ranches](shared-batches-and-locks.md)
 - [Never exposing a row that a failover can lose](replication-barrier.md)

@@ -1,0 +1,91 @@
+# Pushing a ranch's changes to its consoles
+
+## Problem
+
+A console of release 0.4.2 polled four routes every 2 s, and each poll rescanned its ranch: 58 ms of CPU, or 29 ms a second. The
+budget for 10,000 consoles on 7,000 ranches is four cores, or 0.57 ms a second for a ranch. Meanwhile 10,000 positions and some
+hundred statuses change each second.
+
+## Where the view comes from
+
+Only the last option was built. The costs of the others are estimates.
+
+| Option | Verdict |
+|---|---|
+| The owner's memory, checked against a status revision | The owner knows nothing of herds' counts, warnings or flags, so each rule would exist twice. Its event loop is the scarcest resource, and API nodes are mostly not the owner. |
+| A status revision, then a shared rescan of the ranch | At 15 ms for the herds and about 400 changed ranches a second, six cores. A ranch of 55,000 takes 0.6 s. Receipts and contacts would also contend for the counter. |
+| The [change feed's](change-feed.md) scan of `xmin`, every second | 2 µs a collar is six cores at three million. |
+| **A log of changed DevEUIs, written by triggers** | No writer has a duty or takes a lock, and a view reads only those collars, through the same SQL and rules as the routes. |
+
+A view holds one reference for each collar, to a shared tuple of its cohort, facts and animal state. A herd's counts follow from
+those by the routes' own function. It holds no collar's JSON, which would take 2 GB: a newcomer's collars come from the change feed,
+whose cursor the stream advances. So no node keeps a backlog, and any node continues any stream.
+
+The log is read by snapshot: the entries from the previous snapshot's `xmax` on, and those of its running transactions. A first draft
+made the table unlogged. A crash restart empties such a table without changing anything that a reader can compare, so it is logged.
+
+## Why P3 holds
+
+- Every message comes from one snapshot that has passed the [replication barrier](replication-barrier.md).
+- A view's snapshots are serial. A tick that overlaps a reload of a ranch discards its result for that ranch, and keeps the DevEUIs.
+- A stream's first message comes from a snapshot that began after its request.
+- Tokens are checked in the snapshot of the data, so nothing that was committed after a revocation is sent.
+- A paused node or a proxy can deliver an old message late. Each message therefore says how long after the request it was read. The
+  client adds that to its own time of the request, and needs no synchronized clock.
+
+`tests/node/test_view_faults.py` checks these through kills, pauses and partitions. `tests/promise_check` applies its rules for
+statuses, herds, escapes and revocations to each message. One recording of 90 s, with seed 7, had 1,254 messages and no violation.
+
+## What is not prompt
+
+Positions, gateways, estimates and standing warnings change without a status. They are read in turns, with the intervals of
+`api/views/hub.py`. Reassessing a ranch's warnings takes about 15 ms, so doing it for each receipt would cost more than the whole budget.
+It follows each change of a plan, a map, a membership or a readiness, and otherwise takes up to five minutes in the largest fleets.
+A routine report only moves times. Facts that depend on those alone, such as a report that still names an older version, wait for the sweep.
+
+## Where the time goes
+
+All runs shared 32 virtual cores with other work, at a load average of 40 to 150, so CPU times are high and vary. The figures are cores, without the load generators.
+
+| Run | API | Nodes | Store | nginx | Ingress | Total | `console` p50 and p99, ms |
+|---|---|---|---|---|---|---|---|
+| 60,000 collars, 300 consoles | 0.16 | 0.67 | 0.55 | 0.03 | 0.22 | 1.63 | 439, 859 |
+| No console | 0.07 | 0.76 | 0.50 | 0.01 | 0.26 | 1.60 | |
+| 300 consoles | 0.17 | 0.80 | 0.66 | 0.03 | 0.26 | 1.92 | 420, 788 |
+| No console | 0.07 | 0.77 | 0.51 | 0.01 | 0.27 | 1.63 | |
+| 300,000 collars, two nodes, 1,000 consoles | 0.22 | 0.79 | 0.66 | 0.04 | 0.23 | 1.94 | 459, 841 |
+| No console | 0.09 | 0.93 | 0.76 | 0.01 | 0.23 | 2.02 | |
+| 600,000 collars, 2,000 consoles, before the two changes below | 0.37 | 1.29 | 0.92 | 0.07 | 0.28 | 2.93 | 608, 1,215 |
+
+At 300,000 collars, the nodes and the store vary by more than the consoles add. The API and nginx add 0.16 cores, which would be 1.6 for 10,000
+consoles. With the nodes' share in the profile below, and a similar guess for the store, the total would be three to four. That was not run.
+
+Half of a tick, 250 ms, is the floor of the median. A run of 300,000 collars on one node, at a load average of 150, shed half of its
+webhooks, and its p99 was 2.0 s. In the run of 600,000, each of three stream workers used 0.08 cores, and a profile showed:
+
+| Part | Share |
+|---|---|
+| Statements, with the decoding of their rows | 21% of the worker |
+| Encoding collars | 16% of the worker |
+| Reloads; gateways and estimates; herds' counts; relaying messages | 7%, 6%, 5% and 8% of the worker |
+| Writing messages to nginx | 6% of the node |
+| Completion estimates | 6% of the node |
+
+Two changes followed. Collars are encoded without pydantic, and reading a ranch's gateways no longer estimates its completion, which was
+two thirds of the estimates' time. They were not timed apart. What remains is mostly one TLS write and one relayed call for each message, of
+which the heartbeats are the majority. Letting nginx reach the stream worker directly would remove the relay.
+
+## Event streams
+
+Each idle stream polled its ranch every second. One statement now reads the last sequence number of all ranches with a stream. In
+`benchmarks.idle_streams`, 4,000 streams add 0.81 cores, against 3.1 in an earlier measurement of release 0.4.2. They still end after 30 s, as documented,
+so they reconnect 130 times a second, which is probably most of the rest.
+
+## Wrong guesses
+
+- Streams first lasted 30 minutes by default. A test that reads every route then hung, as any such client would. The client now asks for its duration.
+- A test's proxy buffers whole responses, and the console never opened behind it. Real proxies do that too, so a page whose first stream
+  times out asks for one message at a time. Only the first stream decides, or a paused node would turn thousands of consoles into pollers.
+- A failing tick went unnoticed by the browser tests, because each console reconnected and showed the right state. Only the benchmark's median
+  of 2.8 s showed it. The tests of `tests/api/test_views.py` therefore never reconnect.
+- A reload first read the gateways too. That takes 0.5 s in a ranch of 55,000 waiting collars, and delayed its statuses.
