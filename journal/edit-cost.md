@@ -3,7 +3,7 @@
 ## Problem
 
 An edit of 110 collars took 68 ms of CPU time, and 0.5 to 0.75 s with round trips of 2 ms. In a ranch of 55,000 collars, 20 edits a second
-had a p50 of 7 s. The targets were 20 ms, and 1 s for the release of that ranch. **The first is missed.**
+had a p50 of 7 s. The targets were 20 ms, and 1 s for the release of that ranch. **Both are missed.**
 
 The figures are from `python -m benchmarks.edit_costs` and `benchmarks.write_routes`, on a shared machine with 32 cores and a load average
 of 25 to 110. That load raises CPU times by up to a half from one run to the next, and makes latencies meaningless. Counts are exact.
@@ -21,7 +21,35 @@ of 25 to 110. That load raises CPU times by up to a half from one run to the nex
 | Replication, ms | 4.9 | 2.7 |
 | All, ms, at load averages of 40 and 73 | 75.7 | 39.3 |
 
-The second column includes the cheaper rollout checks and barriers of the same release, which account for about 10 ms.
+The second column includes the cheaper rollout checks and barriers of the same release, which account for about 10 ms. It is the best
+of seven runs, which took 39 to 58 ms. In alternating runs with `--delay 2`, at a load average of about 90, the new code took 48.9 and 48.7 ms,
+and release 0.4.2 took 80.5 and 101.7. Later work of the same release raised the count of statements to 53.
+
+| At 50 edits a second, unless stated | Load average | p50, ms | p99, ms |
+|---|---|---|---|
+| No added delay | 47 | 137 | 258 |
+| 2 ms added to each round trip to the store | 45 | 258; 599 | 522; 1,031 |
+| One ranch of 55,000 collars, 10 a second, no delay; 46 ms of CPU time each | 58 to 140 | 76 | 140 |
+
+The release of a ranch of 440 collars takes about 80 to 105 ms with its loads and checks, against 145. That of 55,000 took 1.3 to 1.6 s in
+process, and 1.6 to 2.1 s through the API, where release 0.4.2 took 2.0 s at a load average of 35. In process, 0.6 s are Python, 0.35 the holdings,
+and 0.37 the update of the collars. The owner's load of it fell from several seconds to 1.
+
+## The other routes
+
+One request each, in milliseconds, at a load average of 45.
+
+| Ranch of | 440 | 55,000 |
+|---|---|---|
+| Registering all collars | 93 | 3,151 |
+| Edit, undo, pen, rejoin, ear tag, replacement, retirement, transfer, split, rename, merge | 16 to 51 | 18 to 99 |
+| Registering one collar; the cause of the difference is unknown | 26 | 601 |
+| A plan of 365 moves | 417 | 445 |
+| A paddock; a hazard | 27; 80 | 118; 1,229 |
+| Importing 110 collars; 100 paddocks | 265; 671 | 836; 901 |
+| A release; its undo, with that plan and map | 80; 314 | 2,041; 3,622 |
+
+A registration still takes 57 µs a collar, against 67. Two thirds of that are the insertions into `collars` and `periods`.
 
 ## Changes
 
@@ -67,6 +95,8 @@ The primary visits each collar five times: for the sample of positions, the hold
 
 The next step would be to run the load once, inside the edit's transaction, and to send its rows with the notification. That saves one
 load, two transactions and two barriers, or about 6 ms. Even then, 20 ms needs an idle machine.
+
+A release within 1 s needs an assessment that does not read each collar's contact, or an update that does not rewrite each collar's row.
 
 These still cost the whole ranch: a scheduled move that becomes due, which locks all of its collars; the load after any change that is not
 an edit; an edit while the queue is nearly full; saving a hazard; and an edit of a collar that was never heard, in a fleet that has

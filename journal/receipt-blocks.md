@@ -48,7 +48,8 @@ Deleting a day rewrites those blocks, because waiting until a block has wholly e
 | A herd's proof of a day | 39 | 72 | **84** |
 | A collar's proof of a day | 14 | 25 | **29** |
 
-The two bold figures just miss the target of twice the time. A proof loads every version of its cohorts twice, whatever its period.
+The two bold figures just miss the target of twice the time. A proof then loaded every version of its cohorts twice. It now does so once, which was
+not timed.
 
 ## Checks
 
