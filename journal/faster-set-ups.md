@@ -36,9 +36,11 @@ Groups now exceed 64 members only from 250 collars for each gateway. The table h
 | Up to 128 | 12 to 30 | Two, by 4 minutes each |
 | Up to 64, as now | 11 to 21 | One, by 2 minutes |
 
+On `field`, seeds 1 to 3 have a p99 of 6.7, 7.3 and 6.7 with this limit, and 7.0, 7.4 and 6.7 without. Seed 801 has 8.8 and 7.7.
+
 ## Herds that were regrouped
 
-These runs still had up to 128 members everywhere.
+The table's runs still had up to 128 members everywhere. With the final limit, seeds 20 and 38 take 9.6 and 7.5.
 
 | Seed of `benchmarks.hard_scenarios` | Before these changes | After |
 |---|---|---|
@@ -46,7 +48,7 @@ These runs still had up to 128 members everywhere.
 | 20: split one minute before | 7.0 | 8.7 |
 | 38 | 6.5 | 7.8 |
 
-Seeds 11 and 29, which were not used for tuning, take 8.5 and 7.6. Seeds 20 and 38 are slower now, mostly for lack of airtime. The cause was not found. A limit of 64 members gave 9.8 and 7.7, and no regrouping during a rollout gave 8.7 and 8.1.
+Seeds 11 and 29, which were not used for tuning, take 8.3 and 6.9. Seeds 20 and 38 are slower now, mostly for lack of airtime. The cause was not found. A limit of 64 members gave 9.8 and 7.7, and no regrouping during a rollout gave 8.7 and 8.1.
 
 ## Two commands were deleted
 
@@ -69,4 +71,4 @@ None costs more than time, so the format is unchanged. `tests/protocol/v3/test_s
 
 Prompts and a second acknowledgement now depend on the group being compact, and no longer on its data rate. That took seed 6 from 39 to 30 minutes. Eight acknowledgements on lossy gateways
 showed no gain (38), because 12 of the 15 slowest collars had lost frames, and not receipts.
-Seeds 33 and 51, which were not used for tuning, take 11 and 23 with the later changes to tests and set-ups.
+Seeds 33 and 51, which were not used for tuning, take 12 and 29 with the later changes to tests and set-ups.
