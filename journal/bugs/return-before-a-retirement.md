@@ -1,23 +1,25 @@
-# A replaced collar's delayed escape ignored the accepted return
+# A proof omitted a return that preceded a retirement
 
-## How it showed
+This bug is open, and has no reproduction. `tests.promise_check` found it once in 1,292 checks of PRF4, with seed 11, 150 s and
+four faults of the primary. It was not tried on release 0.4.2.
 
-An independent tester delayed the webhook of an escape until the animal had returned and its collar had been replaced.
-The event lacked `has_returned`, and the proof's escape lasted until the replacement.
+| Second | Frame counter | Report | Accepted at |
+|---|---|---|---|
+| 22.9 | 21 | Escaped | 32.1, after a 503 |
+| 86.4 | 3 | Contained; the collar had reset its counter, and two reports were lost | 88.07 |
 
-## Cause
+The collar, which did not run protocol 3, was retired at second 88.02. Its proof has a truncated escape until then, without
+`is_uncertain`. It does state the time from second 86.4 as `unknown`.
 
-Outside an escape, only the collar's contact holds the possible returns. The owner adds them to the log with a late
-escape, but the path for retired collars did not. The owner also discarded a collar's unsaved contact at its retirement,
-and with it any return that had arrived since the last write.
+My first guess was that every return that awaits proof of its order is lost at a retirement. That was wrong. On a cluster without
+faults, these variants all mark the escape as uncertain, or end it at the return:
 
-## Fix
+- The counter restarts at 1, or at 3.
+- The return's webhook arrives before the retirement, or after it.
+- The collar is silent for 40 s before the return.
+- The counter does not reset.
 
-A late report enters the log with the possible returns of the stored contact. The owner queues its unsaved contacts for
-writing before it removes a collar. The cost is that a retirement or a transfer ends the deferral of that ranch's
-routine contacts once.
+So a fault is needed. The next suspect is an owner that has loaded a contact with an older counter, and takes counter 3 for the
+highest: `InferredEscape` is then not marked, because the report is neither ambiguous nor proven to be later.
 
-## Test
-
-`tests/reproductions/test_late_escape_of_retired_collar_omits_return.py` and `tests/storage/test_retired_reports.py`.
-The discarded contact was found by reading, and has no test of its own.
+The command line said that such an animal "had not returned", which no report proves. It now says that no return is known.

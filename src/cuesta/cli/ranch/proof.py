@@ -148,7 +148,7 @@ def _describe_escape(escape: ProofIncident) -> str:
     if escape.is_uncertain:
         text += " according to reports of uncertain order"
     if escape.is_truncated:
-        return f"{text}, and had not returned when its collar left it at {escape.ended_at:%Y-%m-%d %H:%M %Z}."
+        return f"{text}, and its collar left it with no known return at {escape.ended_at:%Y-%m-%d %H:%M %Z}."
     if escape.ended_as is None:
         return f"{text}, and no return was reported."
     outcome = "returned" if escape.ended_as == "contained" else "its fence was removed"
