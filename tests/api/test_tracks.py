@@ -5,7 +5,7 @@ from datetime import UTC, datetime, timedelta
 import pytest
 
 from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE
-from cuesta.schema.collars import CollarReplacement, CollarTransfer
+from cuesta.schema.collars import CollarReplacement, CollarTransfer, CollarUpdate
 from cuesta.storage.tracks.blocks import HOUR_S, encode_entries
 from cuesta.storage.tracks.writing import RETENTION_S, append_positions, pack_positions
 from tests.support.api import allocate_dev_euis, assert_problem, expect_refusal
@@ -74,6 +74,23 @@ async def test_a_transfer_hides_the_earlier_positions_from_both_ranches(ranch, o
     assert await list_longitudes(other_ranch, cow) == [3]
     with expect_refusal(404, "not_found"):
         await other_ranch.client.get_track(ranch.dev_euis[1])
+
+
+@pytest.mark.parametrize("is_retired", [False, True])
+async def test_a_transfer_hides_the_positions_of_a_period_that_had_already_ended(
+    ranch, other_ranch, is_retired
+):
+    cow = ranch.dev_euis[0]
+    await report_position(ranch, cow, 1, after_s=1)
+    if is_retired:
+        await ranch.client.retire_collar(cow)
+    else:
+        await ranch.client.update_collar(cow, CollarUpdate(animal_id="NZ-99", is_same_animal=False))
+    assert await list_longitudes(ranch, "NZ-0") == [1]
+    advance_time(ranch, 300)
+    advance_time(other_ranch, 300)
+    await ranch.admin.transfer_collar(cow, CollarTransfer(ranch_id=other_ranch.id, herd_id="bought"))
+    assert [await list_longitudes(ranch, name) for name in (cow, "NZ-0")] == [[], []]
 
 
 async def test_positions_expire_a_few_hours_at_a_time(ranch):

@@ -21,6 +21,11 @@ _SELECT_ROWS = """
     UNION ALL SELECT false, entries FROM recent_positions
     WHERE ranch_id = $1 AND hour >= $3 - 1 AND position(decode($2, 'hex') IN entries) > 0
 """
+# The transfer of a retired collar ends no period, and only starts one in the other ranch.
+_SELECT_TRANSFER_TIME = """
+    SELECT coalesce(max(CASE WHEN ranch_id = $1 THEN ended_at ELSE started_at END), 0) FROM periods
+    WHERE dev_eui = $2 AND (ranch_id <> $1 OR end_reason = 'transferred')
+"""
 
 
 class TrackPoint(NamedTuple):
@@ -40,9 +45,7 @@ async def fetch_track(
     points = set()
     for dev_eui in {period.dev_eui for period in periods}:
         own_periods = [period for period in periods if period.dev_eui == dev_eui]
-        erased_at = max(
-            (each.ended_at for each in own_periods if each.end_reason == "transferred"), default=0
-        )
+        erased_at = await ranch.connection.fetchval(_SELECT_TRANSFER_TIME, ranch.ranch_id, dev_eui)
         spans = [
             (math.floor(max(period.started_at, start)), min(period.ended_at, end))
             for period in own_periods
