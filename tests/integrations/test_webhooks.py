@@ -11,6 +11,7 @@ from google.protobuf.json_format import ParseDict
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from cuesta.domain.network_ids import DEFAULT_NETWORK_ID, split_qualified_id
 from cuesta.integrations.chirpstack.webhook import parse_webhook as parse_chirpstack_body
 from cuesta.integrations.dialect import Dialect, load_adapter
 from cuesta.integrations.errors import WebhookError
@@ -113,6 +114,12 @@ def test_tts_downlink_and_join_events():
 def test_tts_ignores_unknown_message_types_and_devices_without_an_eui():
     assert parse_tts(change_field(TTS["join_accept"], "join_accept", None) | {"service_data": {}}) is None
     assert parse_tts(change_field(TTS["uplink_message"], "end_device_ids.dev_eui", None)) is None
+
+
+@pytest.mark.parametrize("path", ["application_ids.application_id", "device_id"])
+def test_tts_identifiers_cannot_select_the_queue_of_another_network(path):
+    uplink = parse_tts(change_field(TTS["uplink_message"], f"end_device_ids.{path}", "north:herd"))
+    assert split_qualified_id(uplink.queue_address)[0] == DEFAULT_NETWORK_ID
 
 
 def test_tts_fsk_uplink_keeps_its_payload():

@@ -195,7 +195,8 @@ def parse_webhook(body: bytes, content_type: bytes, query: bytes) -> NetworkEven
         lora = uplink.settings.data_rate.lora
         return Uplink(
             dev_eui,
-            f"{ids.application_ids.application_id}/{ids.device_id}",
+            # A colon would select another network. The identifier stays invalid, so it gets no downlink.
+            f"{ids.application_ids.application_id}/{ids.device_id}".replace(":", "?"),
             _get_server_time(uplink.received_at or message.received_at),
             uplink.f_cnt,
             uplink.f_port,
