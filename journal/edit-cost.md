@@ -101,3 +101,9 @@ A release within 1 s needs an assessment that does not read each collar's contac
 These still cost the whole ranch: a scheduled move that becomes due, which locks all of its collars; the load after any change that is not
 an edit; an edit while the queue is nearly full; saving a hazard; and an edit of a collar that was never heard, in a fleet that has
 protocol 1.
+
+## A failure of the model-based test
+
+Of 30 fresh sequences, seed 93005 failed with a `key_mismatch` that has no cause, after a restore and repeated downlinks. A bisection blamed the
+first change above, but that had only shifted the seeded latencies. With other latencies, the same steps failed in 6 of 8 runs just before that
+change, and in 1 of 10 on the commit from which this work started. The cause is not traced. It has no test, because its outcome depends on the number of statements.
