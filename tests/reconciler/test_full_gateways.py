@@ -81,7 +81,7 @@ def test_collars_with_small_reports_get_a_lost_set_up_again():
 
 
 def test_group_frames_resume_after_an_outage_in_mid_transfer():
-    herd = Herd("fleet.collar_count=100")
+    herd = Herd("fleet.collar_count=60")  # They form one group.
     burst_s = find_idle_burst_s(herd.advance(SETTLED_S + 2000), SETTLED_S + 2100)
     herd.advance(burst_s - 50)
     assign_release(herd)
@@ -90,7 +90,7 @@ def test_group_frames_resume_after_an_outage_in_mid_transfer():
     herd.advance(burst_s + 200)
     del herd.run.cell.send_multicast_frame
     herd.advance(burst_s + 500)
-    assert sum(collar.record.confirmed_version for collar in herd.collars) > 90
+    assert all(collar.record.confirmed_version for collar in herd.collars)
 
 
 def test_edit_that_replaces_an_unconfirmed_release_stays_urgent():
