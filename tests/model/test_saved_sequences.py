@@ -8,9 +8,13 @@ from tests.model.backend import start_backend
 from tests.model.runner import parse_steps
 
 DIRECTORY = Path(__file__).parent / "sequences"
-OPEN_BUG = pytest.mark.xfail(strict=True, reason="a known issue in docs/known-issues.md")
+# The sequences in these directories show open bugs. The result of an intermittent one depends on timing.
+MARKS = {
+    name: pytest.mark.xfail(strict=is_strict, reason="a known issue in docs/known-issues.md")
+    for name, is_strict in (("open", True), ("intermittent", False))
+}
 CASES = [
-    pytest.param(path, id=path.stem, marks=[OPEN_BUG] if path.parent.name == "open" else [])
+    pytest.param(path, id=path.stem, marks=MARKS.get(path.parent.name, ()))
     for path in sorted(DIRECTORY.rglob("*.jsonl"))
 ]
 # The firmware "groups" no longer joins a group, so these sequences also run with the firmware that does.
