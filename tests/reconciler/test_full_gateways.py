@@ -1,5 +1,6 @@
 """Groups and unicast where gateways are full or offline, or the network server is busy."""
 
+import pytest
 from msgspec import structs
 
 from cuesta.protocol.fence import NO_FENCE, Assignment
@@ -80,8 +81,9 @@ def test_collars_with_small_reports_get_a_lost_set_up_again():
     assert sum(bool(firmware.membership) for firmware in herd.firmwares) >= COLLAR_COUNT - 1
 
 
-def test_group_frames_resume_after_an_outage_in_mid_transfer():
-    herd = Herd("fleet.collar_count=60")  # They form one group.
+@pytest.mark.parametrize(("collar_count", "timeout_s"), [(60, 500), (100, 600)], ids=["1 group", "2 groups"])
+def test_group_frames_resume_after_an_outage_in_mid_transfer(collar_count, timeout_s):
+    herd = Herd(f"fleet.collar_count={collar_count}")
     burst_s = find_idle_burst_s(herd.advance(SETTLED_S + 2000), SETTLED_S + 2100)
     herd.advance(burst_s - 50)
     assign_release(herd)
@@ -89,7 +91,7 @@ def test_group_frames_resume_after_an_outage_in_mid_transfer():
     herd.run.cell.send_multicast_frame = lambda _: False
     herd.advance(burst_s + 200)
     del herd.run.cell.send_multicast_frame
-    herd.advance(burst_s + 500)
+    herd.advance(burst_s + timeout_s)
     assert all(collar.record.confirmed_version for collar in herd.collars)
 
 
