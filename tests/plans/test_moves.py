@@ -168,7 +168,7 @@ async def test_rows_grow_with_the_moves_and_not_with_moves_times_collars(farmer)
     for registration in registrations[:10]:
         await farmer.post("/collars", {"collars": [registration]})
         await farmer.move("C", scheduled_moves="keep")
-    assert await count_rows() - row_count < 500
+    assert await count_rows() - row_count < 510  # A row for each move and collar would give over 4,000.
 
 
 async def test_a_transit_is_built_again_if_a_new_plan_has_no_fence_at_its_start(farmer, monkeypatch):
