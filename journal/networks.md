@@ -105,6 +105,7 @@ Timed alone, finding the network and rewriting an uplink's ids takes 1.4 µs. Re
 
 `interop` on the real ChirpStack confirmed 400 of 400 assignments without a violation, with a p99 of 11.3 minutes. On The Things
 Stack, my timeout of 20 minutes ended it at 399 of 400, unchecked.
+A [later run](timed-multicast.md#with-the-final-wire-format) there confirmed all 400 without a violation, with a p99 of 10.1 minutes.
 
 ## What failed
 

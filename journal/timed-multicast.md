@@ -96,3 +96,26 @@ assignments without a violation, through a redraw and a killed node. Figures are
 
 So both servers carry frame counters below 65,536 under the keys of a session period, and the collars verify the signatures. The latencies differ in both
 directions, as they did before, because each run draws its few burst times anew. No run crossed the end of a session period on purpose, or had a gateway without GPS.
+
+### With the final wire format
+
+These runs used commit aebcb4f3, which has compact groups, groups of 128 and several networks. All three ran at the same time, with seed 1 and a timeout
+of 40 minutes, at load averages of 6 to 39 on 32 cores. The runs with groups had the settings above. The unicast run had its own instance of the server.
+
+| Server | Delivery | Confirmed, of 400 | Violations | Assignments served by group frames | Group frames | Downlinks per confirmation | p50 / p99 / maximum, s |
+|---|---|---|---|---|---|---|---|
+| The Things Stack | Signed groups | 400 | 0 | 271 (68%) | 44 | 0.11 | 230 / 537 / 619 |
+| The Things Stack | Unicast | 400 | 0 | 0 | 0 | 1.54 | 173 / 607 / 753 |
+| ChirpStack | Signed groups | **376** at the timeout | Unchecked | No report | | | Over 600 for the p99 |
+
+**The run on ChirpStack is not a pass.** The start and the warm-up left it 13 minutes for the rollout. Its partial history shows:
+
+- Three herds enforced the redraw within 7 minutes of the first edit, with 34 sent unicast downlinks in the whole ranch by then. So group frames of the new format
+  do reach the collars through ChirpStack.
+- In the fourth herd, 38 of 50 collars got the redraw, apparently by unicast after their routine reports. The other 12 had neither version, which makes 24 assignments.
+  They reported at about 250 and 550 s, so their next reports were due about 45 s after the timeout. Nine of them had no downlink event.
+- The restarted node could not read a gateway's log: `fetch_gateway_log` gave up at its limit of 120 s, after 1,201 entries. ChirpStack streams ten stored entries a second,
+  so a longer log cannot be read within that limit. No node logged another failed task.
+
+Why group frames did not serve the fourth herd is **not known**. An unread log can leave assumed airtime in the gateway's account, but the account was not inspected, and the herd
+was already on unicast before that read failed. The same herd was also the last behind The Things Stack. Repeat the run with a timeout of an hour, and read the accounts after the restart.
