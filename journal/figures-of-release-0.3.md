@@ -75,3 +75,30 @@ which is about 245 uplinks a second. Three nodes, the ingress and the replicated
 | The same, p99.9, of the 1,500 ms available | 369 ms | 181 ms |
 | Webhook latency, p99 | 27 ms | 26 ms |
 | CPU of the three nodes together | 0.39 cores | 0.61 cores |
+
+## A million collars on 16 cores
+
+The cases are those of `python -m benchmarks.load.targets`, with packets of 1,500 bytes.
+
+These runs have ten nodes and 18,000 uplinks a second. The load generators use the machine's other 16 cores. Each case ran once,
+at commit 394afd30.
+
+| Case | Figure | Target | The Things Stack | ChirpStack |
+|---|---|---|---|---|
+| `million` | Uplinks refused in the 20 s after a step from idle | 0 | 0 | **11%** |
+| | Uplinks refused in the next 20 s | 0 | 0 | **1%** |
+| | Enqueue p99 in the worse of those | 50 ms | **53 ms** | **310 ms** |
+| | Cores in use | 8 on The Things Stack | **11.7** | 14.1 |
+| | Time until normal after a node is killed | 5 s | 2 s | **Over 17 s** |
+| | Receipts and escapes refused | | 0 | 0 |
+| `million-large-ranch` | Webhooks refused | 0 | 0 | Not run |
+
+On The Things Stack, the nodes use 6.7 cores, the store 2.6 and the ingress 2.4. On ChirpStack, the nodes use 9.2, and the
+busiest one's main process is 90% busy, which leaves no reserve.
+
+**Three copies of each uplink, three times the load, and half of the CPUs all miss their targets.** `million-overload` ran on
+The Things Stack at commit 345a9947, on a host that withheld 12 of the 32 cores. At 54,000 webhooks a second, nearly all of them
+then timed out before they were classified, receipts included. Repeated API requests still kept the cluster from normal 50 s later.
+`million-capacity` and `ramp-8` were not run, so the capacity of 8 cores and the gain of 8 nodes over 2 are not known.
+
+One `million-overload` run reported 220 wrong collars, which two [edits of unknown outcome](overload-on-few-cores.md) explain.

@@ -6,8 +6,8 @@ At a million collars and 15,000 uplinks a second, 0.4.2 spent 884 µs of CPU tim
 workers. The target is 0.35 times that, which leaves about 50 and 190. This page covers what a webhook passes through, apart from the
 reconciliation of an idle report and the commits. **Both shares are missed.**
 
-All figures are from one virtual machine with 32 AMD EPYC cores, at a load average of 25 to 95 from other work. The same code differed by 40% between runs,
-so only runs that were made at the same time compare. The full size was not run here. The machine has no performance counters.
+Except for [a million collars](#a-million-collars), all figures are from one virtual machine with 32 AMD EPYC cores, at a load average of 25 to 95 from other work. The same code differed by 40% between runs,
+so only runs that were made at the same time compare. The machine has no performance counters.
 
 ## Where the time went
 
@@ -99,6 +99,39 @@ for the 30 s until that arrives. It would save about 12% of a node, and one data
 One run with `--group-fraction 1` had 60,000 collars on one node, in real time, before the short path. At 220 webhooks a second, nearly each has its own message and wake-up:
 the node cost 1,299 µs an uplink and the ingress 630, or 0.26 and 0.13 cores. Authenticating and decoding reports were 12% of the node, and messages 15% of it and 35% of the ingress.
 Set-ups were still in progress. The target's rate for a node needs 450,000 such collars, which this machine could not warm up, so that cost is unknown.
+
+## A million collars
+
+`cuesta bench --collars 1000000 --nodes 10 --cores 16 --rate 15000 --rate 15000 --duration 20 --warm-up --json` ran on two otherwise idle machines of 32 AMD EPYC
+cores, A and B, with Python 3.11.7. "New" is `37c4e4b3`, and each release used its own load generator. The rows are in the order of the runs, which took 204 to 278 s each.
+A cell has the first phase, then the second. CPU times are in µs per answered uplink, and "All" includes 2 to 4 for nginx. "Withheld" is the CPU time that the host withheld in the whole run.
+
+| Machine | Run | Ingress | Nodes | API | Store | All | Uplinks refused | Enqueue p99, ms | Edit p99, ms | Withheld, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| A | 0.4.2 | Lost | | | | | | | | 4 |
+| A | New | 148; 141 | 478; 437 | 44; 36 | 290; 218 | 963; 836 | 6; 0 | 420; 117 | 788; 449 | 12 |
+| A | New, ChirpStack | 160; 146 | 735; 580 | 50; 46 | 172; 206 | 1,121; 982 | 45,699; 8,062 | 663; 255 | 859; 511 | 33 |
+| A | 0.4.2 | 152; 148 | 543; 545 | 42; 38 | 176; 201 | 916; 935 | 1,552; 899 | 193; 155 | 420; 386 | 2 |
+| A | New | 144; 143 | 473; 460 | 41; 37 | 247; 216 | 907; 858 | 0; 0 | 439; 145 | 707; 354 | 26 |
+| A | 0.4.2 | 160; 195 | 548; 612 | 41; 46 | 190; 211 | 941; 1,068 | 3,354; 36,479 | 297; 354 | 511; 582 | 110 |
+| A | New | 142; 138 | 479; 425 | 40; 39 | 271; 198 | 934; 802 | 0; 0 | 201; 54 | 430; 285 | 19 |
+| A | New, ChirpStack | 154; 134 | 711; 555 | 48; 44 | 165; 198 | 1,081; 933 | 33,935; 3,606 | 608; 267 | 677; 430 | 20 |
+| B | 0.4.2 | 151; 142 | 539; 546 | 38; 37 | 181; 206 | 911; 934 | 0; 59 | 107; 133 | 411; 420 | 3 |
+| B | New | 132; 126 | 452; 382 | 38; 34 | 255; 177 | 879; 722 | 0; 0 | 291; 45 | 608; 255 | 0 |
+| B | New, ChirpStack | 177; 164 | 754; 635 | 60; 52 | 232; 209 | 1,227; 1,064 | 66,332; 35,825 | 878; 723 | 841; 511 | 289 |
+
+The first run succeeded, but its report could not be parsed. The probable cause is that 0.4.2 prints log lines before its JSON, as it did on B.
+No run refused a receipt, an edit or a release, or had a wrong final state.
+
+- **The total is 0.88 times that of 0.4.2, against a target of 0.35.** The nodes' ratio is 0.79, the ingress's 0.94 and the store's 1.0. The pair on B, where the host withheld almost
+  nothing, has 0.77 in all. Both releases had the same mix in the second phase: about 27,000 enqueues and 12,300 receipts.
+- **The ingress's gain at 60,000 collars does not appear at this size.** There it was 315 to 126 µs. At 15,000 a second, 0.4.2 already costs only 148.
+- **The first phase is worse than in 0.4.2.** The store costs 247 to 290 µs against 176 to 190, and the enqueue p99 is 201 to 439 ms against 107 to 297. The total shows no gain there.
+  The cause was not profiled. The new code's cost falls from the first phase to the second, so 40 s may not reach its steady state.
+- In the second phase on B, the primary used 1.8 cores and each standby 0.4, where 0.4.2 used 2.4 and 0.3. It wrote 18.5 MB of WAL a second. On average 2.2 sessions waited for the
+  standbys, 2.2 for the WAL write lock and 1.4 for a node, and 1.8 ran.
+- **Behind ChirpStack the nodes are saturated.** On B each used 0.79 to 1.0 cores. The ratios to the preceding run on The Things Stack are 1.17, 1.16 and 1.47, but the work is not the same.
+  The first phase had only 4,000 to 4,900 enqueues instead of 33,500, and the second 2,500 to 2,650 receipts instead of 12,300. The busiest load generator also reached a whole core, with a lag of only 0.05 s.
 
 ## Tried without a gain
 
