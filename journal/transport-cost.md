@@ -121,7 +121,7 @@ A cell has the first phase, then the second. CPU times are in µs per answered u
 | B | New, ChirpStack | 177; 164 | 754; 635 | 60; 52 | 232; 209 | 1,227; 1,064 | 66,332; 35,825 | 878; 723 | 841; 511 | 289 |
 
 The first run succeeded, but its report could not be parsed. The probable cause is that 0.4.2 prints log lines before its JSON, as it did on B.
-No run refused a receipt, an edit or a release, or had a wrong final state.
+None of the other runs refused a receipt, an edit or a release, or had a wrong final state.
 
 - **The total is 0.88 times that of 0.4.2, against a target of 0.35.** The nodes' ratio is 0.79, the ingress's 0.94 and the store's 1.0. The pair on B, where the host withheld almost
   nothing, has 0.77 in all. Both releases had the same mix in the second phase: about 27,000 enqueues and 12,300 receipts.
