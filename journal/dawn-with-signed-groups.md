@@ -107,3 +107,27 @@ The cases of a seed ran side by side, with a timeout. We expected five minutes o
 A timeout can select the faster runs. So `dawn` still needs two more seeds in each dialect. Seeds 801 and 803 have now timed out twice,
 and these runs do not show whether the machine's load or the seeds are the cause. We guessed that four cases at once would fit into 640 s, which was wrong.
 Run at most three full-size cases on 32 cores, and allow them 15 minutes.
+
+## The same seeds with compact groups
+
+On a4affcf9, with at most three cases at once, every run finished, and `dawn` took 348 to 414 s of wall time. So the machine's load had
+caused the timeouts, and not the seeds. [Performance](../docs/performance.md#signed-groups) has the results. The share of `dawn`'s estimates of the p90
+that were within 25% was 93% to 96%, of `field`'s 87% to 98%, of the release's 63% to 65%, and of `storm`'s 55% to 67%.
+
+On a cluster, `storm` is up to 2.8 minutes slower than in process with the same seed, and I do not know why. Its last collar took 42 to 172 minutes,
+where the shared-key groups of release 0.4.2 took about 20. That tail is the next thing to trace.
+
+These were the earlier figures, of 332b43d4, of 52b0c3d7 (†), and of the first compact groups (‡):
+
+| Case | Seed | p50 | p99 | Target for p99 | Last collar | p99 of whole herds | Lower bound of p99 | Downlinks per confirmation |
+|---|---|---|---|---|---|---|---|---|
+| `dawn` | 802 | 4.2 | 6.9 | 7.5 | 12.0 | 10.7 | 4.8 | 0.18 |
+| `dawn` behind ChirpStack | 802 | 4.1 | 6.8 | 7.5 | 14.6 | 11.8 | 4.8 | 0.18 |
+| `dawn` with 50 stolen collars | 802† | 4.2 | 14.4 | | 62 | 34 | 4.8 | 0.39 |
+| Emergency release of every ranch | 801† | 3.4 | 6.0 | 6.5 | 11.3 | 10.5 | 4.6 | 0.12 |
+| | 802 | 3.4 | 6.0 | 6.5 | 12.7 | 10.2 | 4.6 | 0.12 |
+| | 803 | 3.5 | 6.0 | 6.5 | 13.7 | 10.4 | 4.6 | 0.12 |
+| `storm` | 804‡ | 5.1 | **13.7** | 10 | 95 | 95 | 4.3 | 0.30 |
+| `field` | 801† | 3.7 | 7.9 | 10.2 | 22 | 22 | 4.1 | 0.23 |
+| | 802 | 3.6 | 7.9 | About 10 | 78 | 78 | 4.1 | 0.26 |
+| | 803 | 3.9 | 7.6 | About 10 | 26 | 26 | 4.2 | 0.25 |
