@@ -22,9 +22,9 @@ from benchmarks.checkouts import use_checkout
 from benchmarks.isolation_loads import Loads, make_circle
 from cuesta.bench.generator import Generator
 from cuesta.bench.plan import LoadPlan, Mix, RanchPlan, Target, Traffic
-from cuesta.bench.samples import Samples, summarize_samples
 from cuesta.client.transport import Request, RetryPolicy, Transport
 from cuesta.cluster.local import ClusterConfig, LocalCluster
+from cuesta.simulator.measurement.samples import Samples, summarize_samples
 from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.run.worker_process import start_worker_pool
 

@@ -27,10 +27,10 @@ from cuesta.bench.fleet import Fleet
 from cuesta.bench.http_pool import HttpPool
 from cuesta.bench.network_server import NetworkServer
 from cuesta.bench.plan import Traffic, plan_ranches
-from cuesta.bench.samples import Samples, summarize_samples
 from cuesta.cluster.network.ports import PortAllocator
 from cuesta.deploy.credentials import TlsIdentity
 from cuesta.protocol.report import ActiveSection, Containment, Receipt, Report, encode_report
+from cuesta.simulator.measurement.samples import Samples, summarize_samples
 
 TOKEN = "benchmark-webhook-token"
 DURATION_S = 8

@@ -9,9 +9,9 @@ import psutil
 
 from benchmarks.load.generator import DisturbedGenerator
 from cuesta.bench import disruptions
-from cuesta.bench.disruptions import RECOVERED_SECOND_COUNT
 from cuesta.bench.generator import Generator
 from cuesta.cluster.tasks import run_concurrently
+from cuesta.simulator.measurement.disruptions import RECOVERED_SECOND_COUNT
 
 
 async def pause_services(services, duration_s):

@@ -5,12 +5,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from cuesta.bench.disruptions import Disruption, find_disruptions
 from cuesta.bench.farmers import find_violation
 from cuesta.bench.fleet import Fleet
 from cuesta.bench.node_settings import build_node_environment
 from cuesta.bench.plan import Traffic, plan_ranches, split_ranches
-from cuesta.bench.samples import Samples, Summary, summarize_samples
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.simulation.bench import MAX_COLLAR_COUNT, bench
 from cuesta.cluster.local import ClusterConfig, LocalCluster
@@ -19,6 +17,8 @@ from cuesta.cluster.spec import MAX_GENERATOR_COUNT
 from cuesta.integrations.dialect import validate_base_url
 from cuesta.integrations.ranch_urls import RanchUrls
 from cuesta.protocol.fence import Assignment
+from cuesta.simulator.measurement.disruptions import Disruption, find_disruptions
+from cuesta.simulator.measurement.samples import Samples, Summary, summarize_samples
 from tests.support.bench import run_bench
 from tests.support.fences import build_payloads, create_paddock
 

@@ -9,14 +9,15 @@ import psutil
 import pytest
 from websockets.exceptions import WebSocketException
 
-from cuesta.bench.hosts.messages import GeneratorPlan, Reply, StartGenerators, TakeSnapshot
-from cuesta.bench.hosts.remote import DEFAULT_WORKER_PORT, RemoteHost
-from cuesta.bench.hosts.tls import create_tls_context
+from cuesta.bench.hosts.messages import GeneratorPlan, StartGenerators, TakeSnapshot
+from cuesta.bench.hosts.remote import RemoteHost
 from cuesta.bench.plan import Traffic, plan_ranches
 from cuesta.cli.operations.cluster import load_spec
 from cuesta.cluster.spec import Layout
 from cuesta.cluster.tasks import wait_until
 from cuesta.deploy.errors import ClusterError
+from cuesta.simulator.hosts.connection import DEFAULT_WORKER_PORT
+from cuesta.simulator.hosts.tls import create_tls_context
 from cuesta.simulator.run.errors import SimulationError
 from tests.support.bench import (
     WORKER_TOKEN,
@@ -119,7 +120,7 @@ async def test_a_worker_answers_only_the_steps_of_a_coordinator_with_its_token()
             await RemoteHost(host, DEFAULT_WORKER_PORT, anonymous_context)._connect()
         async with connect_worker(host)._connect() as connection:
             await connection.send(msgspec.msgpack.encode({"type": "UnknownStep"}))
-            assert "UnknownStep" in msgspec.msgpack.decode(await connection.recv(), type=Reply).error
+            assert "UnknownStep" in msgspec.msgpack.decode(await connection.recv())["error"]
         assert (await connect_worker(host).run_step(TakeSnapshot())).snapshot.cpu_count == psutil.cpu_count()
     with pytest.raises(SimulationError, match=f"worker {host}:{DEFAULT_WORKER_PORT}: no connection"):
         await connect_worker(host).run_step(TakeSnapshot())

@@ -8,19 +8,19 @@ from types import SimpleNamespace
 
 import pytest
 
-from cuesta.bench import consoles
-from cuesta.bench.consoles import Consoles
 from cuesta.bench.plan import LoadPlan
 from cuesta.bench.report import Measurements, build_report
+from cuesta.bench.results import GeneratorResult
 from cuesta.bench.run import _verify_fleet
-from cuesta.bench.samples import OPERATIONS, GeneratorResult, Samples, summarize_samples
-from cuesta.bench.usage import machine
-from cuesta.bench.usage.database import DatabaseSample, summarize_database
-from cuesta.bench.usage.machine import MachineMonitor, MachineSnapshot, Usage
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.simulation.bench import _print_result
 from cuesta.cli.simulation.bench_report import print_report
 from cuesta.client.transport import Transport
+from cuesta.simulator.measurement import consoles, machine
+from cuesta.simulator.measurement.consoles import Consoles
+from cuesta.simulator.measurement.database import DatabaseSample, summarize_database
+from cuesta.simulator.measurement.machine import MachineMonitor, MachineSnapshot, Usage
+from cuesta.simulator.measurement.samples import OPERATIONS, Samples, summarize_samples
 from cuesta.simulator.run.errors import SimulationError
 
 

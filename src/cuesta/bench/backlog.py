@@ -8,7 +8,7 @@ from http import HTTPStatus
 
 from cuesta.bench.http_pool import HttpPool
 from cuesta.bench.plan import Target
-from cuesta.bench.samples import Samples
+from cuesta.simulator.measurement.samples import Samples
 
 # This applies to all generators together, and is four times the default of The Things Stack.
 BACKLOG_CONCURRENCY = 4096

@@ -17,7 +17,6 @@ from msgspec import structs
 
 from cuesta.bench import plan
 from cuesta.bench.backlog import Backlog
-from cuesta.bench.consoles import Consoles
 from cuesta.bench.farmers import Farmers
 from cuesta.bench.first_reads import FirstReads
 from cuesta.bench.fleet import Device, Fleet
@@ -25,8 +24,10 @@ from cuesta.bench.http_pool import HttpPool
 from cuesta.bench.network_server import NetworkServer
 from cuesta.bench.networks import create_networks
 from cuesta.bench.plan import LoadPlan, RanchPlan, Target, Traffic
-from cuesta.bench.samples import OPERATIONS, GeneratorResult, Operation, Samples
+from cuesta.bench.results import GeneratorResult
 from cuesta.client.transport import ClientError, RetryPolicy, Transport
+from cuesta.simulator.measurement.consoles import Consoles
+from cuesta.simulator.measurement.samples import OPERATIONS, Operation, Samples
 from cuesta.simulator.run.errors import SimulationError
 from cuesta.simulator.run.gateway_broker import serve_gateway_broker
 from cuesta.simulator.run.queue_api import serve_queue_api

@@ -7,8 +7,8 @@ import msgspec
 from msgspec import Struct
 
 from cuesta.bench.plan import HERD_SIZE, RELEASE_INTERVAL_S, Target
-from cuesta.bench.samples import Samples
 from cuesta.client.transport import ClientError, Request, RetryPolicy, Transport
+from cuesta.simulator.measurement.samples import Samples
 
 _SETTLING_TIME_S = 3.0  # Above the interval at which the backend reconsiders its placement.
 _MAX_SETTLING_TIME_S = 90.0

@@ -3,11 +3,11 @@
 from collections import Counter
 from dataclasses import dataclass, field
 
-from cuesta.bench.disruptions import NORMAL_P99_MS, Disruption, find_disruptions
 from cuesta.bench.plan import LoadPlan
-from cuesta.bench.samples import OPERATIONS, GeneratorResult, Operation, Summary, summarize_samples
-from cuesta.bench.usage.database import DatabaseReport, DatabaseSample, summarize_database
-from cuesta.bench.usage.intervals import (
+from cuesta.bench.results import GeneratorResult
+from cuesta.simulator.measurement.database import DatabaseReport, DatabaseSample, summarize_database
+from cuesta.simulator.measurement.disruptions import NORMAL_P99_MS, Disruption, find_disruptions
+from cuesta.simulator.measurement.intervals import (
     API_ROLE,
     GENERATOR_ROLE,
     NODE_ROLE,
@@ -18,7 +18,8 @@ from cuesta.bench.usage.intervals import (
     get_role,
     sum_role_cores,
 )
-from cuesta.bench.usage.machine import MachineSnapshot
+from cuesta.simulator.measurement.machine import MachineSnapshot
+from cuesta.simulator.measurement.samples import OPERATIONS, Operation, Summary, summarize_samples
 
 Snapshots = dict[str, MachineSnapshot | None]  # By host, with None for one that did not answer.
 

@@ -13,9 +13,9 @@ from cuesta.bench.operator import Operator
 from cuesta.bench.plan import RANCHES_PER_CELL, LoadPlan, Traffic, assign_consoles, plan_ranches
 from cuesta.bench.report import BenchReport, Measurements, Snapshots, build_report
 from cuesta.bench.setups import LocalFault, LocalSetup, RemoteSetup, Testbed
-from cuesta.bench.usage.database import sample_database, wait_for_contacts
-from cuesta.bench.usage.machine import MachineSnapshot
 from cuesta.cluster.tasks import run_concurrently
+from cuesta.simulator.measurement.database import sample_database, wait_for_contacts
+from cuesta.simulator.measurement.machine import MachineSnapshot
 from cuesta.simulator.run.errors import SimulationError, translate_errors
 
 START_DELAY_S = 2.0  # It lets the nodes finish loading the last edits of the set-up.

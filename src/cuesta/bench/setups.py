@@ -21,13 +21,13 @@ from cuesta.bench.hosts.messages import GeneratorPlan, Host, StartGenerators, Ta
 from cuesta.bench.hosts.remote import RemoteHost
 from cuesta.bench.node_settings import FLEET_KEY_VARIABLE, build_node_environment
 from cuesta.bench.plan import RanchPlan, Target, Traffic, split_ranches
-from cuesta.bench.usage.database import check_database
-from cuesta.bench.usage.machine import MachineMonitor
 from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.cluster.network.ports import LOOPBACK_HOST
 from cuesta.cluster.tasks import run_concurrently
 from cuesta.deploy.credentials import SECRET_BYTES
 from cuesta.protocol.v3.signatures import derive_signing_key
+from cuesta.simulator.measurement.database import check_database
+from cuesta.simulator.measurement.machine import MachineMonitor
 from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.run.worker_process import WorkerPool
 

@@ -5,8 +5,8 @@ from typing import Protocol
 from msgspec import Struct
 
 from cuesta.bench.plan import LoadPlan, RanchPlan, Target, Traffic
-from cuesta.bench.samples import GeneratorResult
-from cuesta.bench.usage.machine import MachineSnapshot
+from cuesta.bench.results import GeneratorResult
+from cuesta.simulator.measurement.machine import MachineSnapshot
 
 
 class GeneratorPlan(Struct, frozen=True):
@@ -71,7 +71,6 @@ class Reply(Struct, omit_defaults=True):
     results: list[GeneratorResult] = []
     violations: list[str] = []
     snapshot: MachineSnapshot | None = None
-    error: str | None = None
 
 
 class Host(Protocol):

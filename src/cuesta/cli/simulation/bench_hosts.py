@@ -13,16 +13,18 @@ import typer
 import uvloop
 
 from cuesta.bench import node_settings
-from cuesta.bench.hosts.remote import DEFAULT_WORKER_PORT, serve_worker
-from cuesta.bench.hosts.tls import create_tls_context
+from cuesta.bench.hosts.local import LocalHost
+from cuesta.bench.hosts.remote import BENCH_SERVICE
 from cuesta.bench.plan import Target, Traffic
 from cuesta.bench.setups import RemoteSetup
-from cuesta.bench.usage.machine import MachineMonitor
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.common.output import stderr
 from cuesta.cluster.spec import MAX_GENERATOR_COUNT, ClusterSpec
 from cuesta.integrations.dialect import validate_base_url
 from cuesta.service.settings import parse_key
+from cuesta.simulator.hosts.connection import DEFAULT_WORKER_PORT, serve_worker
+from cuesta.simulator.hosts.tls import create_tls_context
+from cuesta.simulator.measurement.machine import MachineMonitor
 
 TOKEN_VARIABLE = "CUESTA_BENCH_TOKEN"
 _REQUIRED_VARIABLES = "CUESTA_ADMIN_TOKEN", "CUESTA_WEBHOOK_TOKEN", node_settings.KEY_VARIABLE
@@ -56,7 +58,7 @@ async def _serve_until_signal(monitor: MachineMonitor, port: int, tls_context: s
     stop = asyncio.Event()
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop.set)
-    async with serve_worker(monitor, port, tls_context):
+    async with serve_worker(monitor, port, tls_context, {BENCH_SERVICE: LocalHost}):
         stderr.print(f"The worker listens on {monitor.host}:{port}.")
         await stop.wait()
 

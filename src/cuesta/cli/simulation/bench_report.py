@@ -1,9 +1,9 @@
 """Prints the report of `cuesta bench` as tables."""
 
 from cuesta.bench.report import BenchReport, PhaseReport
-from cuesta.bench.usage.database import DatabaseReport
-from cuesta.bench.usage.intervals import NODE_ROLE, MachineReport, get_role
 from cuesta.cli.common.output import print_table, stdout
+from cuesta.simulator.measurement.database import DatabaseReport
+from cuesta.simulator.measurement.intervals import NODE_ROLE, MachineReport, get_role
 
 LISTED_WAIT_COUNT = 8
 _MACHINE_COLUMNS = (

@@ -9,8 +9,8 @@ from random import Random
 import msgspec
 from msgspec import Struct
 
-from cuesta.bench.samples import Samples
 from cuesta.client.transport import ClientError, Request, RetryPolicy, Transport
+from cuesta.simulator.measurement.samples import Samples
 from cuesta.simulator.run.errors import SimulationError
 
 # The next four constants restate subscription.js, ranch-store.js and api.js of the console.

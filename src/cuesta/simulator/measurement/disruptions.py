@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from cuesta.bench.samples import Operation, Summary
+from cuesta.simulator.measurement.samples import Operation, Summary
 
 # A second is normal if no request that was scheduled in it failed, and 99% were answered within this time.
 NORMAL_P99_MS: dict[Operation, int] = {"webhook": 250, "receipt": 1000, "edit": 1000, "read": 1000}

@@ -4,7 +4,7 @@ import re
 from collections import defaultdict
 from dataclasses import dataclass
 
-from cuesta.bench.usage.machine import MachineSnapshot, Usage
+from cuesta.simulator.measurement.machine import MachineSnapshot, Usage
 
 GENERATOR_ROLE = "generator"
 NODE_ROLE = "node"

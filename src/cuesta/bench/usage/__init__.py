@@ -1,1 +1,0 @@
-"""Measures where the machines and the database spend their time."""

@@ -1,0 +1,1 @@
+"""Runs the steps of a benchmark or a simulation on other hosts."""

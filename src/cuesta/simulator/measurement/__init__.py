@@ -1,0 +1,1 @@
+"""Measures the latencies that clients see, and where the machines and the database spend their time."""
