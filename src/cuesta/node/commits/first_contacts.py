@@ -6,7 +6,6 @@ The assessment of risk relies on this: a collar without a saved contact holds no
 import asyncio
 from collections import defaultdict
 from collections.abc import Sequence
-from contextlib import suppress
 from itertools import islice
 
 from msgspec import structs
@@ -18,10 +17,10 @@ from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.storage.connection.database import Database
 from cuesta.storage.contacts.contacts import write_contacts
 from cuesta.storage.contacts.first_contacts import publish_first_contacts
-from cuesta.storage.errors import NotFoundError, StoreUnavailableError
+from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.ranches.transactions import wait_for_changes
 
-_MAX_PUBLISHED_RANCH_COUNT = 10  # Each takes a transaction, which delays the next write of contacts.
+_MAX_PUBLISHED_RANCH_COUNT = 20  # Each causes a load on two nodes.
 
 
 class FirstContacts:
@@ -58,15 +57,15 @@ class FirstContacts:
 
     async def publish_saved_contacts(self) -> None:
         """Have the owner and the standby load the first contacts, so that both can deliver in an outage."""
-        for ranch_id in list(islice(self._unpublished, _MAX_PUBLISHED_RANCH_COUNT)):
-            if (dev_euis := self._unpublished.pop(ranch_id, None)) is None:
-                continue  # A concurrent call has taken the ranch, as when the node leaves the cluster.
-            try:
-                with suppress(NotFoundError):  # A restore has removed the ranch.
-                    await publish_first_contacts(self._database, ranch_id, dev_euis, BATCH_LOCK_TIMEOUT_S)
-            except StoreUnavailableError:
-                self._unpublished[ranch_id] |= dev_euis
-                return
+        ranch_ids = list(islice(self._unpublished, _MAX_PUBLISHED_RANCH_COUNT))
+        if not (dev_euis := {ranch_id: self._unpublished.pop(ranch_id) for ranch_id in ranch_ids}):
+            return
+        try:
+            skipped_ids = await publish_first_contacts(self._database, dev_euis)
+        except StoreUnavailableError:
+            skipped_ids = set(dev_euis)
+        for ranch_id in skipped_ids:
+            self._unpublished[ranch_id] |= dev_euis[ranch_id]
 
     async def _commit_contacts(self, contacts: list[Contact]) -> Sequence[int | None]:
         await write_contacts(self._database, contacts, BATCH_LOCK_TIMEOUT_S)

@@ -15,7 +15,7 @@ import asyncio
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from math import inf
@@ -46,6 +46,7 @@ from cuesta.storage.connection.admission import WorkClass
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.connection.database import Database
 from cuesta.storage.delivery.changes import RanchChanges, list_revisions, load_ranch
+from cuesta.storage.delivery.collar_records import apply_first_contact
 from cuesta.storage.errors import NotFoundError, StoreUnavailableError
 from cuesta.storage.escapes.recording_gaps import Watermark
 from cuesta.storage.tracks.blocks import encode_entries
@@ -468,6 +469,7 @@ class Ranches:
             await self.networks.poll_store(self._database)
         records = {each.dev_eui: each async for batch in iterate_batches(changes.collars) for each in batch}
         self._store_changes(ranch, changes, records)
+        await self._apply_first_contacts(ranch, changes.first_contacts)
         await self._apply_all_records(ranch)
         ranch.loaded_version = changes.groups.last_version
         # A load that was in progress at an invalidation may have read its rows before the pause or takeover.
@@ -502,6 +504,14 @@ class Ranches:
             ranch.unapplied_records.pop(dev_eui, None)
             ranch.reconciler.remove_collar(dev_eui)
         self._handle_change(ranch)
+
+    async def _apply_first_contacts(self, ranch: LoadedRanch, contacts: Sequence[Contact]) -> None:
+        async for batch in iterate_batches(contacts):
+            for contact in batch:
+                if record := ranch.unapplied_records.get(contact.dev_eui):
+                    ranch.unapplied_records[contact.dev_eui] = apply_first_contact(record, contact)
+                elif ranch.reconciler.awaits_first_contact(contact.dev_eui):
+                    ranch.reconciler.resolve_first_contact(contact)
 
     def _apply_newer_orders(self, ranch: LoadedRanch, records: dict[str, CollarRecord]) -> None:
         """Give `records` the uplink orders that this node had not written when they were read.

@@ -1,11 +1,11 @@
 """Loads the state that a ranch's owner delivers from.
 
 A ranch's revision rises, under the ranch lock, with every operation and every move that becomes due, but not
-with receipts or contacts: the owner learns those from uplinks. Polling `list_revisions` repairs a missed
-notification.
+with receipts or later contacts: the owner learns those from uplinks. Polling `list_revisions` repairs a
+missed notification.
 """
 
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Collection, Sequence
 from dataclasses import dataclass
 from operator import itemgetter
 
@@ -13,8 +13,9 @@ from asyncpg import Record
 
 from cuesta.domain.network_ids import DEFAULT_NETWORK_ID
 from cuesta.protocol.group_records import RanchGroups
-from cuesta.protocol.records import CollarRecord
+from cuesta.protocol.records import CollarRecord, Contact
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, TIMEOUT_S, Connection, Database
+from cuesta.storage.contacts.first_contacts import fetch_first_contacts
 from cuesta.storage.delivery.collar_records import CohortPlan, RecordLoader, build_collar_query
 from cuesta.storage.delivery.multicast_groups import IS_RETIRED, fetch_groups
 from cuesta.storage.ranches.ranch_records import RanchNotFoundError
@@ -31,6 +32,8 @@ _SELECT_RANCH = f"""
         ) END AS herd_ids,
         has_only_herd_edits AND NOT EXISTS (SELECT FROM collar_groups WHERE ranch_id = $1 AND {IS_RETIRED})
             AS has_same_groups,
+        NOT is_complete AND EXISTS (SELECT FROM first_contacts f WHERE ranch_id = $1 AND f.revision > $2)
+            AS has_first_contacts,
         ARRAY(
             SELECT (cohort_id, versions, coalesce((
                 SELECT version FROM versions v WHERE v.cohort_id = c.cohort_id AND version <> ALL (c.versions)
@@ -69,6 +72,7 @@ class RanchChanges:
     network_id: str = DEFAULT_NETWORK_ID
     previous_network_id: str | None = None
     has_same_groups: bool = False  # If so, `groups` has no records, and none of them is retired.
+    first_contacts: Sequence[Contact] = ()
 
 
 async def list_revisions(database: Database, ranch_ids: Collection[str]) -> dict[str, int]:
@@ -95,6 +99,9 @@ async def load_ranch(
         since_revision = 0 if ranch["is_complete"] else since_revision
         async for rows in _iterate_pages(connection, ranch_id, since_revision, ranch["herd_ids"]):
             await loader.add_rows(connection, rows)
+        first_contacts = []
+        if ranch["has_first_contacts"]:
+            first_contacts = await fetch_first_contacts(connection, ranch_id, since_revision)
 
     collars = await loader.build_records()
     removed = set(ranch["departed"]).union(loader.retired_dev_euis)
@@ -110,6 +117,7 @@ async def load_ranch(
         ranch["network_id"],
         ranch["previous_network_id"],
         ranch["has_same_groups"],
+        first_contacts,
     )
 
 

@@ -14,7 +14,7 @@ from msgspec import structs
 from cuesta.domain.schedules import MOVE_HORIZON
 from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.fence import MAX_VERSION, Assignment, Fence
-from cuesta.protocol.records import CollarRecord
+from cuesta.protocol.records import CollarRecord, Contact
 from cuesta.protocol.report import Containment
 from cuesta.storage.collars.collar_states import (
     AWAITS_REPORT,
@@ -112,6 +112,19 @@ def build_collar_query(source: str, condition: str) -> str:
     """Return a query for `RecordLoader.add_rows`. `source` has rows of `collars`, and $1 is their ranch."""
     columns = ", ".join(_OWN_COLUMNS)
     return f"SELECT {columns}, {_PROFILE_COLUMNS} FROM {source} c {JOIN_CONTACTS} WHERE {condition}"
+
+
+def apply_first_contact(record: CollarRecord, contact: Contact) -> CollarRecord:
+    """Return `record` as it would be loaded with `contact`, which is from `fetch_first_contacts`."""
+    return structs.replace(
+        record,
+        last_seen_at=contact.seen_at,
+        uplink_order=contact.uplink_order,
+        gateway_id=contact.gateway_id and intern(contact.gateway_id),
+        capabilities=Capabilities.from_int(contact.capabilities) if contact.capabilities else None,
+        reported_version=contact.reported_version or 0,
+        has_valid_time=contact.has_valid_time is not False,
+    )
 
 
 class RecordLoader:

@@ -15,6 +15,7 @@ from math import inf, nextafter
 from cuesta.domain.timelines import Move, list_due_moves
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
 from cuesta.storage.connection.nodes import read_database_time
+from cuesta.storage.contacts.first_contacts import DELETE_EXPIRED_FIRST_CONTACTS
 from cuesta.storage.errors import PreemptedError
 from cuesta.storage.maintenance.receipt_packing import build_block_trim, write_receipt_history
 from cuesta.storage.plans.change_records import fetch_last_changes, fetch_patches
@@ -188,6 +189,7 @@ async def prune_history(database: Database, retention_s: float, now: float | Non
     await _run_for_each(partial(_prune_reports, database, cutoff), ranch_ids)
     async with database.write(BULK_TIMEOUT_S) as connection:
         await connection.execute(_DELETE_REQUESTS, retention_s)
+        await connection.execute(DELETE_EXPIRED_FIRST_CONTACTS)
     return result
 
 
