@@ -14,6 +14,7 @@ class RecordingChirpStackMock(ChirpStackMock):
     def __init__(self):
         super().__init__()
         self.statistics_delay_s, self.gateway_log_length = 30, 10_000
+        self.gateway_log_batch_size = 10_000
         self.silent_gateway_ids, self.unreadable_gateway_ids = set(), set()
 
     def add_services(self):
@@ -39,10 +40,10 @@ class GatewayLogService(InternalService):
         sent_ids = set()
         while context.is_active():
             entries = self.server.list_gateway_entries(request.gateway_id, context)
-            for entry in entries[-self.server.gateway_log_length :]:
-                if id(entry) not in sent_ids:
-                    sent_ids.add(id(entry))
-                    yield entry
+            unsent = [each for each in entries[-self.server.gateway_log_length :] if id(each) not in sent_ids]
+            for entry in unsent[: self.server.gateway_log_batch_size]:
+                sent_ids.add(id(entry))
+                yield entry
             time.sleep(1)
 
 

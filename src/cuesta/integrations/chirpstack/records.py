@@ -17,11 +17,11 @@ from cuesta.lorawan.duty_cycle import HOUR_S
 from cuesta.lorawan.regions import Channel
 from cuesta.lorawan.server_records import FrameLog, GatewayHour, GatewayLog, LoggedDownlink
 
-# The stream never ends. The server sends the stored entries ten at a time, one second apart.
+# The stream never ends. The server sends one batch of stored entries a second, by default of ten.
 _LOG_IDLE_TIMEOUT_S = 1.5
 _GATEWAY_LOG_IDLE_TIMEOUT_S = 5.0
 _FOLLOWED_LOG_IDLE_TIMEOUT_S = 600.0
-_MAX_LOG_READ_DURATION_S = 120.0
+MAX_LOG_READ_DURATION_S = 120.0
 _JOIN_ACCEPT_PAYLOAD_BYTES = 20  # A data frame with this payload is as long as an accept with a channel list.
 _MAX_MAC_COMMAND_BYTES = 6  # The log has the commands on port 0 decoded, without their length.
 
@@ -90,10 +90,11 @@ async def _read_log(server: ChirpStackApi, method: Any, request: Any, idle_timeo
             now = time.time()
             if lag.record_entry(get_timestamp(entry), now) is not None:
                 break
-            if now > started_at + _MAX_LOG_READ_DURATION_S:
+            if now > started_at + MAX_LOG_READ_DURATION_S:
                 raise NetworkServerError(
                     f"{type(request).__name__} returned {len(entries)} entries "
-                    f"in {_MAX_LOG_READ_DURATION_S} s without reaching the end of the log"
+                    f"in {MAX_LOG_READ_DURATION_S} s without reaching the end of the log: "
+                    "raise the log's read_batch_size under [monitoring]"
                 )
     return entries
 

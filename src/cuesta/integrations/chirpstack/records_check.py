@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from typing import TypeVar
@@ -18,6 +19,8 @@ _MAX_CHECKED_DEVICE_COUNT = 200
 _MAX_CONCURRENT_REQUEST_COUNT = 50
 _MAX_NAMED_GATEWAY_COUNT = 5
 _MAX_STATISTICS_AGE_S = 70.0
+_RECOMMENDED_LOG_LENGTH = 10_000
+_END_OF_LOG_DELAY_S = 20.0  # A reader recognizes the end of the stored entries within this time.
 _STATISTICS_ADVICE = (
     "An emergency release can exceed the duty cycle there. Let each gateway report statistics every 30 s. "
     "Only a global API key can read another tenant's gateway."
@@ -26,10 +29,11 @@ _PRIVACY_ADVICE = (
     "The nodes cannot predict which gateway sends a release. "
     "Make that tenant's gateways private for uplinks too, or public for downlinks."
 )
+_GATEWAY_LOG_RISK = "Fences can wait an hour after a restore, and a release can exceed the duty cycle."
 _GATEWAY_LOG_ADVICE = (
-    "Fences can wait an hour after a restore, and a release can exceed the duty cycle. "
-    "Raise per_gateway_frame_log_max_history, and check again in an hour."
+    f"{_GATEWAY_LOG_RISK} Raise per_gateway_frame_log_max_history, and check again in an hour."
 )
+_LOG_RATE_ADVICE = f"{_GATEWAY_LOG_RISK} Set gateway_frame_log_read_batch_size = 1000."
 
 _Result = TypeVar("_Result")
 
@@ -94,8 +98,17 @@ async def _fetch_heard_timestamps(server: ChirpStackApi, dev_euis: Sequence[str]
 
 async def _check_gateway_log(server: ChirpStackApi, gateway_id: str, uplink_count: int) -> Finding:
     """All gateways' logs have the same limit. A new gateway's log is short, but has all of its uplinks."""
+    started_at = time.monotonic()
     logs = await _fetch_each(lambda each: records.read_gateway_entries(server, each), [gateway_id])
-    if not (entries := logs.get(gateway_id)):
+    read_duration_s = time.monotonic() - started_at
+    entries = logs.get(gateway_id, [])
+    max_duration_s = records.MAX_LOG_READ_DURATION_S
+    if entries:  # At a lower rate, reads time out before the log reaches its recommended length.
+        max_duration_s = _END_OF_LOG_DELAY_S + max_duration_s * len(entries) / _RECOMMENDED_LOG_LENGTH
+    if read_duration_s > max_duration_s:
+        value = f"read for {read_duration_s:.0f} s ({gateway_id})"
+        return Finding("Gateway frame log's rate", "change", value, _LOG_RATE_ADVICE)
+    if not entries:
         return Finding(
             "Gateway frame log", "change", f"empty or unreadable ({gateway_id})", _GATEWAY_LOG_ADVICE
         )
