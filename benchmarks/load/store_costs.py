@@ -5,6 +5,7 @@
 The default is a quarter of the `million` case, which fits 8 cores. Costs are in microseconds per uplink.
 With `--idle`, the load stops after the warm-up, and costs are in microseconds per second.
 `--statements` loads pg_stat_statements, which adds to the cost, and whose times include waits.
+`--wal` attributes the WAL to relations with pg_walinspect.
 """
 
 import argparse
@@ -30,6 +31,12 @@ SELECT_WAL_COUNTS = """
     SELECT (pg_current_wal_lsn() - '0/0')::bigint AS wal_bytes, wal_records, wal_fpi,
         pg_current_xact_id()::text::bigint AS commits
     FROM pg_stat_wal
+"""
+SELECT_WAL_BY_RELATION = """
+    SELECT coalesce(relname, 'other'), record_type, count(*), sum(record_length), sum(block_fpi_length)
+    FROM pg_get_wal_block_info('0/0'::pg_lsn + $1, '0/0'::pg_lsn + $2, false) w
+    LEFT JOIN pg_class c ON c.relfilenode = w.relfilenode WHERE block_id = 0
+    GROUP BY 1, 2 ORDER BY 4 DESC LIMIT 12
 """
 PROCESS_TITLE = re.compile(r"postgres: cuesta: (\w+)")
 
@@ -61,7 +68,16 @@ def print_statements(rows, statement_count, uplink_count, duration_s):
         )
 
 
-async def print_costs(cluster, duration_s, rate, statement_count):
+async def print_wal(url, start, end, uplink_count):
+    connection = await asyncpg.connect(url, database="cuesta")
+    await connection.execute("CREATE EXTENSION pg_walinspect")
+    print("records, bytes, and bytes of page images, per uplink")
+    for relation, record_type, *counts in await connection.fetch(SELECT_WAL_BY_RELATION, start, end):
+        print(*(f"{count / uplink_count:7.2f}" for count in counts), relation, record_type)
+    await connection.close()
+
+
+async def print_costs(cluster, duration_s, rate, statement_count, prints_wal):
     primary = cluster.database.nodes[await cluster.database.find_primary()]
     connection = await asyncpg.connect(primary.superuser_url)
     if statement_count:
@@ -80,6 +96,10 @@ async def print_costs(cluster, duration_s, rate, statement_count):
     if statement_count:
         print_statements(await connection.fetch(SELECT_STATEMENTS), statement_count, uplink_count, duration_s)
     await connection.close()
+    if prints_wal:
+        await print_wal(
+            primary.superuser_url, initial_wal_counts["wal_bytes"], wal_counts["wal_bytes"], uplink_count
+        )
 
 
 def main():
@@ -94,6 +114,8 @@ def main():
     parser.add_argument("--cores", type=int, default=6)
     parser.add_argument("--duration", type=int, default=20, help="Of the warm-up, and of the measurement.")
     parser.add_argument("--statements", type=int, default=0, help="How many of the costliest to list.")
+    parser.add_argument("--wal", action="store_true")
+    parser.add_argument("--consoles", type=int, default=0)
     parser.add_argument("--set", action="append", default=[], help="NAME=VALUE, a PostgreSQL parameter.")
     arguments = parser.parse_args()
     POSTGRESQL_PARAMETERS.update(each.split("=", 1) for each in arguments.set)
@@ -102,16 +124,21 @@ def main():
         POSTGRESQL_PARAMETERS["pg_stat_statements.track_planning"] = "on"
 
     async def measure_costs(cluster, generators, duration_s):
-        await print_costs(cluster, duration_s, 1 if arguments.idle else arguments.rate, arguments.statements)
+        rate = 1 if arguments.idle else arguments.rate
+        await print_costs(cluster, duration_s, rate, arguments.statements, arguments.wal)
 
     use_checkout(arguments.checkout)
     duration_s = arguments.duration
     rates = [arguments.rate, 0, 0] if arguments.idle else [arguments.rate] * 2
     schedule = ((measure_costs, (len(rates) - 1) * duration_s, duration_s),)
     case = Case(rates, duration_s, schedule, arguments.collars, arguments.nodes, arguments.cores)
-    report = run_case(case, arguments.dialect, group_fraction=arguments.group_fraction)
+    report = run_case(
+        case, arguments.dialect, group_fraction=arguments.group_fraction, console_count=arguments.consoles
+    )
     for phase in report.phases:
         print_phase(phase, duration_s)
+        if console := phase.operations.get("console"):
+            print(f"consoles: p50 {console.p50_ms} ms, p99 {console.p99_ms} ms")
     print(f"wrong {len(report.violations)}")
 
 

@@ -94,7 +94,7 @@ def build_environment_by_ranch(ranches, traffic, key, queue_urls, broker_urls):
     }
 
 
-def run_case(case, dialect, seed=1, prints_timeline=False, group_fraction=0.0):
+def run_case(case, dialect, seed=1, prints_timeline=False, group_fraction=0.0, console_count=0):
     cpus = os.sched_getaffinity(0)
     timeline = Timeline()
     duration_s = len(case.rates) * case.phase_duration_s
@@ -118,6 +118,7 @@ def run_case(case, dialect, seed=1, prints_timeline=False, group_fraction=0.0):
         ),
         large_ranch_size=case.large_ranch_size,
         warms_up=True,
+        console_count=console_count,
     )
     try:
         report = uvloop.run(run_bench(options, timeline.record_step))
