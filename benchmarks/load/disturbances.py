@@ -8,9 +8,9 @@ import time
 import psutil
 
 from benchmarks.load.generator import DisturbedGenerator
-from cuesta.bench import disruptions
 from cuesta.bench.generator import Generator
 from cuesta.cluster.tasks import run_concurrently
+from cuesta.simulator.measurement import disruptions
 from cuesta.simulator.measurement.disruptions import RECOVERED_SECOND_COUNT
 
 
