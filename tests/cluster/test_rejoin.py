@@ -9,11 +9,13 @@ import pytest
 
 from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.cluster.tasks import run_concurrently, wait_until
-from cuesta.deploy.probes import query_condition
+from cuesta.deploy.probes import query_condition, query_value
 from cuesta.deploy.programs import find_program
 from cuesta.deploy.recovery.leader_state import fetch_leader_state
+from cuesta.deploy.recovery.standby_repair import CHECK_INTERVAL_S, FAILED_START_CHECK_COUNT
 from cuesta.deploy.recovery.wal_position import read_last_record_position
 from tests.support.cluster import RowWriter, connect_database, find_roles, restore_disk_image, take_disk_image
+from tests.support.database_faults import kill_after_unreplicated_commit
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -101,6 +103,31 @@ async def test_crashed_primary_with_an_unreplicated_commit_is_rewound(store):
     await store.database.wait_until_healthy()
     assert await query_condition(node.superuser_url, "SELECT to_regclass('unreplicated') IS NULL")
     assert b"pg_rewind exit code=0" in node.log_path.read_bytes()[log_offset:]
+
+
+async def test_former_primary_waits_for_a_slow_checkpoint_instead_of_being_copied(store):
+    await store.database.wait_until_healthy()
+    primary, *standbys = (store.database.nodes[index] for index in await find_roles(store.database))
+    query = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
+    checkpointer_pids = [await query_value(standby.superuser_url, query) for standby in standbys]
+    log_offset = primary.log_path.stat().st_size
+
+    async def is_waiting():
+        return b"Waiting for checkpoint" in primary.log_path.read_bytes()[log_offset:]
+
+    async with asyncio.TaskGroup() as group:
+        try:
+            for pid in checkpointer_pids:
+                os.kill(pid, signal.SIGSTOP)
+            await kill_after_unreplicated_commit(primary, "CREATE TABLE before_slow_checkpoint ()")
+            group.create_task(primary.start())
+            await wait_until("the former primary waits for a checkpoint", is_waiting)
+            await asyncio.sleep((FAILED_START_CHECK_COUNT + 2) * CHECK_INTERVAL_S)
+        finally:
+            for pid in checkpointer_pids:
+                os.kill(pid, signal.SIGCONT)
+    await store.database.wait_until_healthy()
+    assert b"pg_rewind exit code=0" in primary.log_path.read_bytes()[log_offset:]
 
 
 async def test_standby_that_needs_removed_wal_is_copied_again(store):

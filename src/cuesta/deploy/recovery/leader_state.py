@@ -44,6 +44,12 @@ class LeaderState:
             value, revision = _decode_entry(await fetch_json(client, f"{self.api_url}/kv/range", request))
         return []
 
+    async def is_checkpoint_pending(self, client: Client) -> bool:
+        """Return whether the leader's first checkpoint, for which Patroni delays a rewind, is unfinished."""
+        request = {"key": _encode_text(f"{KEY_PREFIX}members/{self.values['leader']}")}
+        value, _ = _decode_entry(await fetch_json(client, f"{self.api_url}/kv/range", request))
+        return not value or json.loads(value).get("checkpoint_after_promote") is False
+
     async def compare_and_set(self, client: Client, changes: Changes) -> bool:
         """Apply `changes` atomically, unless any key has changed since the read."""
         requests = [

@@ -14,6 +14,7 @@ from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.probes import Client, fetch_body, query_value
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 from cuesta.deploy.recovery.full_disk import is_space_below
+from cuesta.deploy.recovery.leader_state import fetch_leader_state
 from cuesta.deploy.recovery.peer import has_streaming_standby, is_disconnected_standby
 from cuesta.deploy.recovery.wal_fingerprint import WalFingerprint, contains_wal, read_last_fingerprint
 from cuesta.deploy.recovery.wal_position import has_wal_gap
@@ -54,11 +55,21 @@ async def replace_damaged_data_forever(client: Client, config: DatabaseStartConf
         if status.get("replication_state") == "streaming" or status.get("xlog", {}).get("location"):
             failure_count, is_copied = 0, False
         elif status.get("state") in FAILED_STATES and not status.get("pause") and not is_copied:
-            failure_count = failure_count + 1 if await _can_replace_data(client, config) else 0
+            has_failed = await _can_replace_data(client, config) and not await _may_be_rewinding(
+                client, config
+            )
+            failure_count = failure_count + 1 if has_failed else 0
             if failure_count >= FAILED_START_CHECK_COUNT:
-                # The server is also stopped during a rewind. Patroni then refuses a request without `force`.
                 is_copied = await _request_copy(client, config, "the server does not start", force=False)
                 failure_count = 0
+
+
+async def _may_be_rewinding(client: Client, config: DatabaseStartConfig) -> bool:
+    """The server is also stopped before and during a rewind, which gives the data directory another name."""
+    if not await asyncio.to_thread(Path(config.data_directory).exists):
+        return True
+    state = await fetch_leader_state(client, config.ordered_etcd_addresses)
+    return state is None or await state.is_checkpoint_pending(client)
 
 
 async def _can_replace_data(client: Client, config: DatabaseStartConfig) -> bool:
