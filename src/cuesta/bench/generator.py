@@ -26,7 +26,8 @@ from cuesta.bench.networks import create_networks
 from cuesta.bench.plan import LoadPlan, RanchPlan, Target, Traffic
 from cuesta.bench.results import GeneratorResult
 from cuesta.client.transport import ClientError, RetryPolicy, Transport
-from cuesta.simulator.measurement.consoles import Consoles
+from cuesta.cluster.tasks import run_concurrently
+from cuesta.simulator.measurement.consoles import MAX_OPENING_COUNT, Consoles
 from cuesta.simulator.measurement.samples import OPERATIONS, Operation, Samples
 from cuesta.simulator.run.errors import SimulationError
 from cuesta.simulator.run.gateway_broker import serve_gateway_broker
@@ -139,10 +140,15 @@ class Generator:
             await self._send_unmeasured_reports([device for device in devices if device.herd.latest_edit_id])
 
     async def _open_consoles(self) -> None:
-        for ranch, ranch_plan in zip(self._fleet.ranches, self._ranch_plans, strict=True):
-            if count := ranch_plan.console_count:
-                token = await self._farmers.create_token(ranch)
-                await self._consoles.open_consoles(self._api_urls, token, ranch.ranch_id, count)
+        ranches = zip(self._fleet.ranches, self._ranch_plans, strict=True)
+
+        async def open_remaining_consoles() -> None:  # The calls share the iterator.
+            for ranch, ranch_plan in ranches:
+                if count := ranch_plan.console_count:
+                    token = await self._farmers.create_token(ranch)
+                    await self._consoles.open_consoles(self._api_urls, token, ranch.ranch_id, count)
+
+        await run_concurrently(open_remaining_consoles() for _ in range(MAX_OPENING_COUNT))
 
     async def _send_unmeasured_reports(self, devices: list[Device]) -> None:
         self._start_measurement(time.monotonic())

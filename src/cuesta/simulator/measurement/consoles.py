@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Struct
 
 from cuesta.client.transport import ClientError, Request, RetryPolicy, Transport
+from cuesta.cluster.tasks import run_concurrently
 from cuesta.simulator.measurement.samples import Samples
 from cuesta.simulator.run.errors import SimulationError
 
@@ -20,6 +21,7 @@ FEATURE_COLLECTIONS = "paddocks", "hazards", "water-points"
 PAGE_SIZE = "10000"
 
 MAX_FINAL_WAIT_S = 10.0  # A receipt fails if a console lacks it this long after the end of the load.
+MAX_OPENING_COUNT = 8  # A first message waits for the node's next poll, so one at a time takes a second each.
 _FIRST_LOAD_TIMEOUT_S = 120.0
 _FINAL_POLL_INTERVAL_S = 0.1
 
@@ -127,6 +129,7 @@ class Consoles:
 
     def __init__(self, random_generator: Random) -> None:
         self._random_generator = random_generator
+        self._opening_slots = asyncio.Semaphore(MAX_OPENING_COUNT)
         self._by_ranch: dict[str, list[Console]] = {}
         self._consoles: list[Console] = []
         self._tasks: list[asyncio.Task[None]] = []
@@ -137,7 +140,10 @@ class Consoles:
         transport = Transport(shuffled_urls, token, RetryPolicy(timeout_s=0), None)
         consoles = self._by_ranch[ranch_id] = [Console(transport, ranch_id) for _ in range(count)]
         self._consoles += consoles
-        for console in consoles:
+        await run_concurrently(self._open_console(console, ranch_id) for console in consoles)
+
+    async def _open_console(self, console: Console, ranch_id: str) -> None:
+        async with self._opening_slots:
             self._tasks.append(asyncio.create_task(console.follow_ranch(self._random_generator)))
             try:
                 await asyncio.wait_for(console.has_loaded.wait(), _FIRST_LOAD_TIMEOUT_S)
