@@ -15,7 +15,7 @@ from cuesta.node.membership.balancing import (
     select_moves,
     sum_loads,
 )
-from cuesta.node.membership.capacities import MIN_REPORT_COUNT, Capacities
+from cuesta.node.membership.capacities import MIN_REPORT_COUNT, Capacities, NodeUsage
 from cuesta.service.membership.peers import Peers
 from cuesta.service.membership.placement import Placement
 
@@ -75,7 +75,7 @@ def test_the_traffic_of_a_rollout_does_not_move_its_cells():
     assert select_moves(placement, loads, ADDRESSES[:3]) == []
 
 
-def run_coordinator(loads, costs, report_count, is_shedding=True):
+def run_coordinator(loads, costs, report_count, is_shedding=True, rate_factor=1):
     """Return the final busy ratios and the moves. A node with cost 1 and a mean load is half busy."""
     placement, _ = balance_placement(create_placement(loads, ADDRESSES), loads, ADDRESSES)
     mean_rate = sum(load.webhook_rate for load in loads.values()) / len(ADDRESSES)
@@ -84,7 +84,10 @@ def run_coordinator(loads, costs, report_count, is_shedding=True):
         rates = {key: load.webhook_rate for key, load in sum_loads(placement, loads, ADDRESSES)[0].items()}
         busy_ratios = {key: min(0.5 * costs.get(key, 1) * rates[key] / mean_rate, 1) for key in ADDRESSES}
         capacities.record_reports(
-            busy_ratios, rates, [key for key in ADDRESSES if is_shedding and busy_ratios[key] == 1]
+            {
+                key: NodeUsage(ratio, rates[key], rate_factor * rates[key], is_shedding and ratio == 1)
+                for key, ratio in busy_ratios.items()
+            }
         )
         shedding = capacities.shedding_addresses
         for _ in range(4):
@@ -119,6 +122,11 @@ def test_a_node_that_alone_sheds_loses_cells_although_the_others_are_nearly_as_b
     assert max(busy_ratios.values()) < 1
 
 
+def test_the_node_that_sheds_first_in_a_backlog_keeps_its_cells():
+    costs = dict.fromkeys(ADDRESSES, 1.8) | {ADDRESSES[0]: 2.4}
+    assert run_coordinator(draw_loads(1, 600), costs, report_count=20, rate_factor=3.5)[1] == []
+
+
 def test_moves_exceed_their_rate_only_by_one_burst():
     budget, moves, moved_count = MoveBudget(), [Move("cell", "a", "b", 1250)] * 7, 0
     for now in range(300):
@@ -128,13 +136,24 @@ def test_moves_exceed_their_rate_only_by_one_burst():
     assert moved_count == pytest.approx((300 + MOVE_BURST_S) * MOVED_COLLARS_PER_S, rel=0.02)
 
 
-def test_a_node_regains_its_capacity_once_it_is_idle():
+def record_busy_ratios(capacities, busy_ratio, peer_ratio, is_loading=False):
+    peer = NodeUsage(peer_ratio, 100, 100)
+    for _ in range(50):
+        capacities.record_reports(
+            {"a": NodeUsage(busy_ratio, 100, 100, False, is_loading), "b": peer, "c": peer}
+        )
+    return capacities.by_address
+
+
+def test_a_node_regains_its_capacity_only_once_it_is_less_busy_than_its_peers():
     capacities = Capacities()
-    rates = dict.fromkeys("abc", 100)
-    for busy_ratio, report_count, expected in [(1, 20, {"a": 0.85}), (0.6, 50, {"a": 0.85}), (0.2, 20, {})]:
-        for _ in range(report_count):
-            capacities.record_reports({"a": busy_ratio, "b": 0.3, "c": 0.3}, rates)
-        assert capacities.by_address == pytest.approx(expected)
+    for busy_ratio, peer_ratio in [(1, 0.3), (0.6, 0.3), (0.05, 0.05), (0.4, 0.5)]:
+        assert record_busy_ratios(capacities, busy_ratio, peer_ratio) == pytest.approx({"a": 0.85})
+    assert record_busy_ratios(capacities, 0.2, 0.5) == {}
+
+
+def test_a_node_that_is_busy_loading_its_new_cells_is_not_slow():
+    assert record_busy_ratios(Capacities(), 1, 0.3, is_loading=True) == {}
 
 
 def test_a_failure_moves_only_the_ranches_of_that_node_to_their_standbys():

@@ -58,6 +58,19 @@ async def test_a_poll_reads_only_the_held_ranches_and_those_whose_uplinks_a_peer
     list_revisions.assert_awaited_once_with(None, ["owned", "standby", "forwarded"])
 
 
+async def test_a_node_that_has_handed_over_a_ranch_keeps_its_copy(monkeypatch):
+    changes = RanchChanges(1, True, [], [], RanchGroups((), 0))
+    monkeypatch.setattr("cuesta.node.ranches.registry.load_ranch", AsyncMock(return_value=changes))
+    database = Mock(fetch=AsyncMock(return_value=[("north", 1)]))
+    ranches = Ranches(
+        Mock(delivery=DeliverySettings()), database, Ownership("a"), BackgroundTasks(), Mock(), Mock()
+    )
+    for live_addresses in ("abc", "bc"):
+        ranches.set_placement(Placement(1, {"north": CellPlacement("north", ("a", "b"))}), live_addresses)
+        await ranches.poll_store()
+        assert [ranch.revision for ranch in ranches.list_all()] == [1]
+
+
 async def test_the_load_of_an_edit_passes_the_complete_loads_of_a_takeover(monkeypatch):
     loaded_ids = []
 

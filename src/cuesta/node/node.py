@@ -116,7 +116,7 @@ class Node:
         peer_settings = ConnectionSettings(
             PEER_PATH, settings.node_token, tls_context, settings.tls_server_name
         )
-        self.peers = peers = Peers(peer_settings, self, outcomes, tasks)
+        self.peers = peers = Peers(peer_settings, self, outcomes, tasks, self.reaches_database)
         self.network_server.relay = Relay(networks, peers, tasks)
         self.load_balancers = LoadBalancers(settings.load_balancer_urls, peers)
         self._directory = Directory(database, ranches, peers, tasks)
@@ -214,6 +214,7 @@ class Node:
         add_procedure(PLACEMENT_PROCEDURE, int, self.peers.build_placement_update)
         add_procedure(coordinator.UPDATE_PROCEDURE, None, lambda _: self._coordinator.request_update())
         add_procedure(coordinator.LOAD_PROCEDURE, None, lambda _: self._coordinator.build_load_report())
+        add_procedure(coordinator.COPY_PROCEDURE, list[str], self.ranches.load_copies)
         add_procedure(
             _CONNECT_PROCEDURE, NodeAddress, lambda address: self.peers.add_address(address).connect_now()
         )
@@ -249,10 +250,14 @@ class Node:
             unheard_addresses=self.peers.list_unheard_addresses(),
             reachable_dependencies=self._health.dependencies.list_reachable(),
             database_round_trip_s=self._health.dependencies.database_round_trip_s,
+            is_database_unreachable=not self.reaches_database(),
             is_database_overloaded=self.database.is_throttled,
             has_database_clock_stepped=self.clock.has_database_clock_stepped(),
             networks_revision=self.networks.source_list.revision,
         )
+
+    def reaches_database(self) -> bool:
+        return not self._health.dependencies.is_unreachable(DATABASE)
 
     def update_owners(self) -> None:
         own_address = self.settings.node_address
@@ -424,7 +429,7 @@ class Node:
         self.peers.check_connections()
         if self.is_serving and self._cold_start.is_overdue():
             self.update_owners()
-        self.ranches.may_be_isolated = self._health.dependencies.is_unreachable(DATABASE) and not all(
+        self.ranches.may_be_isolated = not self.reaches_database() and not all(
             each.status for each in self.peers.connections.values()
         )
         if self._hints.is_pending or self._hints.ranch_ids:

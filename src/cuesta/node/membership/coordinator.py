@@ -4,8 +4,10 @@ The live node with the lowest address does this. Each write names the version th
 that both take that role cannot undo each other's changes unseen.
 """
 
+import asyncio
 import time
 from contextlib import suppress
+from itertools import compress
 
 import msgspec
 from msgspec import Struct
@@ -19,7 +21,7 @@ from cuesta.node.membership.balancing import (
     select_moves,
     sum_loads,
 )
-from cuesta.node.membership.capacities import Capacities
+from cuesta.node.membership.capacities import Capacities, NodeUsage
 from cuesta.node.membership.ownership import Ownership
 from cuesta.node.ranches.registry import Ranches
 from cuesta.service.connections.outbound import CallError
@@ -30,15 +32,17 @@ from cuesta.service.membership.placement import CellPlacement, Placement
 from cuesta.service.overload import LOOKUP_TIMEOUT_S, SILENCE_TIMEOUT_S
 from cuesta.service.runtime.loop_monitor import LoopMonitor
 from cuesta.storage.connection.database import Database
-from cuesta.storage.connection.nodes import fetch_placement, replace_placement
+from cuesta.storage.connection.nodes import fetch_capacities, fetch_placement, replace_placement
 from cuesta.storage.gateways.links import fetch_link_revision, list_neighbours
 from cuesta.storage.ranches.ranch_records import list_ranch_ids
 
 LOAD_PROCEDURE = "build_load_report"
+COPY_PROCEDURE = "load_copies"
 UPDATE_PROCEDURE = "request_placement_update"
 UPDATE_INTERVAL_S = 0.5  # A node gains or loses at most one cell in each interval.
 _MEASUREMENT_INTERVAL_S = 2.0
 _RATE_TIME_CONSTANT_S = 300.0  # Every collar reports within this time, which also gives the first estimate.
+_PREPARATION_TIMEOUT_S = 30.0  # A target that has not loaded its cell by then stays its standby.
 _RETURN_TIMEOUT_S = 60.0  # A node that returns within this time, as after a restart, finds no cell moved.
 
 
@@ -53,6 +57,7 @@ class LoadReport(Struct, frozen=True):
     had_overload_or_pause: bool  # The counts then do not show the normal load.
     ranches: dict[str, RanchCounts]
     busy_ratio: float = 0.0  # The share of the time for which the event loop ran or waited for a CPU.
+    has_loaded_ranches: bool = False
 
 
 class Coordinator:
@@ -72,11 +77,13 @@ class Coordinator:
         self._cell_ids: dict[str, str] = {}
         self._link_revision: object = None  # The revision from which `_cell_ids` was computed.
         self._loads: dict[str, Load] = {}
-        self._capacities = Capacities()
+        self._capacities: Capacities | None = None  # This is None unless this node coordinates.
         self._move_budget = MoveBudget()
         self._reported_runnable_time_s = loop_monitor.runnable_time_s
         self._unconfirmed_reports: list[LoadReport] = []
+        self._reported_load_count = 0
         self._prepared_moves: list[Move] = []
+        self._prepared_at = 0.0
         self._measured_addresses = {ownership.own_address}
         self._live_addresses: set[str] = set()
         self._reported_at = self._measured_at = time.monotonic()
@@ -117,13 +124,13 @@ class Coordinator:
         duration_s = self._reported_at - previous_report_at
         busy_s = self._loop_monitor.runnable_time_s - self._reported_runnable_time_s
         self._reported_runnable_time_s = self._loop_monitor.runnable_time_s
-        # `busy_s` is NaN on a system that does not report it.
-        return LoadReport(
-            duration_s, had_overload_or_pause, counts, busy_s / duration_s if busy_s > 0 else 0.0
-        )
+        busy_ratio = busy_s / duration_s if busy_s > 0 else 0.0  # `busy_s` is NaN if the system lacks it.
+        has_loaded_ranches = self._ranches.complete_load_count > self._reported_load_count
+        self._reported_load_count = self._ranches.complete_load_count
+        return LoadReport(duration_s, had_overload_or_pause, counts, busy_ratio, has_loaded_ranches)
 
     async def update_placement(self) -> None:
-        """A cell moves in two steps: its next owner first becomes its standby, and so loads it."""
+        """A cell moves in two steps: its next owner first becomes its standby, and confirms its load."""
         now = time.monotonic()
         own_address = self._ownership.own_address
         live_addresses = {own_address, *self._peers.get_live_addresses()}
@@ -133,27 +140,51 @@ class Coordinator:
         self._live_addresses = live_addresses
         if own_address != min(live_addresses):
             self._prepared_moves = []
+            self._capacities = None
             return
+        capacities = self._capacities = self._capacities or Capacities(await fetch_capacities(self._database))
         if now > self._measured_at + _MEASUREMENT_INTERVAL_S:
             self._measured_at = now
-            await self._measure_loads()
+            await self._measure_loads(capacities)
         elif not self._prepared_moves and not self._is_update_requested:
             return
         self._is_update_requested = False
-        completed, self._prepared_moves = self._prepared_moves, []
+        prepared, self._prepared_moves = self._prepared_moves, []
         placement = self._peers.placement  # It precedes the list of ranches, so a missing one is deleted.
-        cells = apply_moves(await self._place_ranches(placement), completed, is_complete=True)
-        moves = []
-        capacities, shedding = self._capacities.by_address, self._capacities.shedding_addresses
-        is_affordable = (shedding or self._move_budget.is_available(now)) and not self._database.is_throttled
-        # A node that has never reported would seem idle.
-        if now > self._frozen_until and live_addresses <= self._measured_addresses and is_affordable:
-            moves = select_moves(Placement(cells=cells), self._loads, live_addresses, capacities, shedding)
-        if await self._write_cells(placement, apply_moves(cells, moves, is_complete=False)):
+        cells = await self._place_ranches(placement)
+        answers = await asyncio.gather(*(self._is_target_ready(move, cells) for move in prepared))
+        completed = list(compress(prepared, answers))
+        cells = apply_moves(cells, completed, is_complete=True)
+        is_expired = now > self._prepared_at + _PREPARATION_TIMEOUT_S
+        waiting = [] if is_expired else [move for move in prepared if move not in completed]
+        moves = waiting or self._select_moves(cells, capacities, now)
+        if await self._write_cells(placement, apply_moves(cells, moves, is_complete=False), capacities):
             self._prepared_moves = moves
-            self._move_budget.record_moves(moves, now)
+            if not waiting:
+                self._prepared_at = now
+                self._move_budget.record_moves(moves, now)
             for move in completed:
                 logger.info("cell_moved", **move._asdict())
+
+    async def _is_target_ready(self, move: Move, cells: dict[str, CellPlacement]) -> bool:
+        ranch_ids = [ranch_id for ranch_id, cell in cells.items() if cell.cell_id == move.cell_id]
+        with suppress(CallError, TimeoutError):  # The loads continue, and the next update asks again.
+            if move.target == self._ownership.own_address:
+                return await asyncio.wait_for(self._ranches.load_copies(ranch_ids), LOOKUP_TIMEOUT_S)
+            return await self._peers.call(move.target, COPY_PROCEDURE, ranch_ids, bool, LOOKUP_TIMEOUT_S)
+        return False
+
+    def _select_moves(
+        self, cells: dict[str, CellPlacement], capacities: Capacities, now: float
+    ) -> list[Move]:
+        addresses, shedding = self._live_addresses, capacities.shedding_addresses
+        is_affordable = (shedding or self._move_budget.is_available(now)) and not self._database.is_throttled
+        # A node that has never reported would seem idle.
+        if now > self._frozen_until and addresses <= self._measured_addresses and is_affordable:
+            return select_moves(
+                Placement(cells=cells), self._loads, addresses, capacities.by_address, shedding
+            )
+        return []
 
     async def _place_ranches(self, placement: Placement) -> dict[str, CellPlacement]:
         link_revision = await fetch_link_revision(self._database)
@@ -165,27 +196,36 @@ class Coordinator:
         addresses = {self._ownership.own_address, *self._peers.connections}
         return place_ranches(placement, ranch_ids, self._cell_ids, addresses)
 
-    async def _write_cells(self, placement: Placement, cells: dict[str, CellPlacement]) -> bool:
+    async def _write_cells(
+        self, placement: Placement, cells: dict[str, CellPlacement], capacities: Capacities
+    ) -> bool:
         """Return False if another node has replaced `placement` meanwhile."""
         if cells == placement.cells:
             return True
-        version = await replace_placement(self._database, placement.version, msgspec.json.encode(cells))
+        version = await replace_placement(
+            self._database, placement.version, msgspec.json.encode(cells), capacities.by_address
+        )
         if version is None:
             await self.load_placement()
             return False
         self._peers.adopt_placement(Placement(version, cells))
         return True
 
-    def _update_capacities(self, reports: dict[str, LoadReport]) -> None:
+    def _list_usages(self, reports: dict[str, LoadReport]) -> dict[str, NodeUsage]:
         node_loads, _ = sum_loads(self._peers.placement, self._loads, self._live_addresses)
-        reports = {address: reports[address] for address in reports.keys() & node_loads.keys()}
-        self._capacities.record_reports(
-            {address: report.busy_ratio for address, report in reports.items()},
-            {address: load.webhook_rate for address, load in node_loads.items()},
-            [address for address, report in reports.items() if report.had_overload_or_pause],
-        )
+        return {
+            address: NodeUsage(
+                report.busy_ratio,
+                node_loads[address].webhook_rate,
+                sum(counts.webhook_count for counts in report.ranches.values()) / report.duration_s,
+                report.had_overload_or_pause,
+                report.has_loaded_ranches,
+            )
+            for address, report in reports.items()
+            if address in node_loads
+        }
 
-    async def _measure_loads(self) -> None:
+    async def _measure_loads(self, capacities: Capacities) -> None:
         """An overload is detected with a delay, so a report counts once the next is normal too."""
         replies = await self._peers.call_reachable(LOAD_PROCEDURE, None, LoadReport, SILENCE_TIMEOUT_S)
         self._measured_addresses |= replies.keys()
@@ -198,7 +238,8 @@ class Coordinator:
                 load.webhook_rate = max(0.0, load.webhook_rate + added_rate)
                 load.collar_count = counts.collar_count
                 load.pending_count = counts.pending_count
-        self._update_capacities(replies)
+        if self._measured_at > self._frozen_until:  # The standbys of a failed node get uneven shares.
+            capacities.record_reports(self._list_usages(replies))
         if any(report.had_overload_or_pause for report in reports):
             self._unconfirmed_reports = []
             return

@@ -79,7 +79,7 @@ class Ownership:
         return self.own_address in cell.addresses[:1] if cell else self.is_owned(ranch_id)
 
     def is_held(self, ranch_id: str) -> bool:
-        """Return whether this node is the ranch's owner or its standby."""
+        """Return whether this node is the ranch's owner or its standby, by the table or in place of one."""
         return ranch_id in self._held_ranch_ids
 
     def list_held(self) -> list[str]:
@@ -92,7 +92,10 @@ class Ownership:
     def _update_ranch(self, ranch_id: str) -> None:
         self.change_count += 1
         self._owners[ranch_id] = self._placement.find_owner(ranch_id, self._live_addresses)
-        if self._placement.is_held_by(ranch_id, self.own_address, self._live_addresses):
+        cell = self._placement.cells.get(ranch_id)
+        # A node that has handed over its ranches keeps their copies, because they return without notice.
+        is_placed = cell is not None and self.own_address in cell.addresses
+        if is_placed or self._placement.is_held_by(ranch_id, self.own_address, self._live_addresses):
             self._held_ranch_ids.add(ranch_id)
         else:
             self._held_ranch_ids.discard(ranch_id)

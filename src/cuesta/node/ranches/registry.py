@@ -197,6 +197,15 @@ class Ranches:
     def is_owned(self, ranch_id: str) -> bool:
         return self._ownership.is_owned(ranch_id)
 
+    async def load_copies(self, ranch_ids: list[str]) -> bool:
+        """Return whether this node now keeps a copy of each ranch, from which it could serve at once."""
+        if not all(map(self._ownership.is_held, ranch_ids)):
+            return False
+        ranches = list(map(self._get_or_add, ranch_ids))
+        if loads := [each.load_task or self.start_load(each) for each in ranches if each.revision is None]:
+            await asyncio.wait(loads)
+        return all(ranch.revision is not None for ranch in ranches)
+
     def list_watermarks(self) -> list[Watermark]:
         """The result is valid once the present urgent contacts are written."""
         return [

@@ -32,6 +32,7 @@ class NodeStatus(Struct, frozen=True, omit_defaults=True):
     database_round_trip_s: float = 0.0
     networks_revision: int = 0
     is_database_overloaded: bool = False
+    is_database_unreachable: bool = False
 
 
 class Hints(Struct):

@@ -7,7 +7,7 @@ which wastes airtime and nothing else.
 import asyncio
 import time
 from collections import deque
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from typing import Protocol
 
@@ -44,7 +44,10 @@ class Peers:
         listener: PeerListener,
         outcomes: OutcomeCounts,
         tasks: BackgroundTasks,
+        reaches_database: Callable[[], bool] = lambda: False,
     ) -> None:
+        """`reaches_database` describes this process, if it is a node."""
+        self._reaches_database = reaches_database
         self.placement = Placement()
         self.connections: dict[str, OutboundConnection] = {}
         self._settings = settings
@@ -59,7 +62,8 @@ class Peers:
 
     def get_statuses(self) -> dict[str, NodeStatus | None]:
         """Return each known node's status, or None if it is not live."""
-        return {address: each.status if each.is_live else None for address, each in self.connections.items()}
+        is_live = self._is_live_by_address.get
+        return {key: each.status if is_live(key) else None for key, each in self.connections.items()}
 
     def get_live_addresses(self) -> list[str]:
         return [address for address, is_live in self._is_live_by_address.items() if is_live]
@@ -152,22 +156,30 @@ class Peers:
     def handle_status(self, connection: OutboundConnection) -> None:
         address, status = connection.address, connection.status
         was_live = self._is_live_by_address.pop(address, None)
+        is_live = connection.is_live and (was_live or self._may_return(connection))
         if status:
-            self._is_live_by_address[address] = connection.is_live
+            self._is_live_by_address[address] = is_live
             self._listener.record_heartbeat(connection, status)
             if status.placement_version > self.placement.version and not self._is_fetching_placement:
                 self._is_fetching_placement = True
                 self._tasks.start(self._fetch_placement(connection))
         if was_live == self._is_live_by_address.get(address):
             return
-        if connection.is_live:
+        if is_live:
             logger.info("peer_up", peer=address)
         elif was_live:
             logger.warning("peer_down", peer=address, reason=connection.failure_reason)
         self._listener.update_owners()
-        if not connection.is_live:
+        if not is_live:
             for webhook in connection.withdraw_webhooks():
                 self._listener.reroute_webhook(webhook)
+
+    def _may_return(self, connection: OutboundConnection) -> bool:
+        """After a partition, a node can be heard seconds before its database connections work again."""
+        if connection.status and connection.status.is_database_unreachable:
+            statuses = filter(None, self.get_statuses().values())
+            return not self._reaches_database() and all(each.is_database_unreachable for each in statuses)
+        return True
 
     async def _fetch_placement(self, connection: OutboundConnection) -> None:
         try:

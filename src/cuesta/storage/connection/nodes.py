@@ -40,7 +40,15 @@ async def fetch_placement(database: Database, known_version: int) -> tuple[int, 
     return (rows[0]["version"], rows[0]["cells"]) if rows else None
 
 
-async def replace_placement(database: Database, known_version: int, cells: bytes) -> int | None:
+async def fetch_capacities(database: Database) -> dict[str, float]:
+    """Return the capacities by which the placement table was last written, by address."""
+    rows = await database.fetch("SELECT node_capacities FROM placement")
+    return dict(rows[0][0]) if rows else {}
+
+
+async def replace_placement(
+    database: Database, known_version: int, cells: bytes, capacities: dict[str, float]
+) -> int | None:
     """Store `cells` and return their version, or return None if the table is newer than `known_version`.
 
     A version is at least the time in microseconds, so it exceeds those that are cached from before a restore.
@@ -48,12 +56,14 @@ async def replace_placement(database: Database, known_version: int, cells: bytes
     async with database.write() as connection:
         version: int | None = await connection.fetchval(
             """
-            INSERT INTO placement (version, cells)
-            VALUES (greatest($1::bigint + 1, (1e6 * date_part('epoch', now()))::bigint), $2)
-            ON CONFLICT (is_only_row) DO UPDATE SET version = excluded.version, cells = excluded.cells
+            INSERT INTO placement (version, cells, node_capacities)
+            VALUES (greatest($1::bigint + 1, (1e6 * date_part('epoch', now()))::bigint), $2, $3)
+            ON CONFLICT (is_only_row) DO UPDATE
+            SET version = excluded.version, cells = excluded.cells, node_capacities = $3
             WHERE placement.version <= $1 RETURNING version
             """,
             known_version,
             cells,
+            capacities,
         )
     return version
