@@ -4,7 +4,6 @@ from unittest.mock import Mock
 
 import pytest
 
-from cuesta.ingress.backlog import ReadBacklog
 from cuesta.ingress.request_heads import HttpRequest
 from cuesta.ingress.routes import IngressRoutes
 from cuesta.integrations.dialect import Dialect
@@ -22,8 +21,9 @@ from tests.support.uplinks import encode_uplink_copies
 PENDING_EUI, IDLE_EUI = "A" * 16, "B" * 16
 
 
-def test_only_a_lasting_backlog_causes_refusals_and_then_each_further_one_does():
-    backlog = ReadBacklog()
+def test_only_a_lasting_backlog_causes_refusals_and_they_end_after_a_tick_without_any(monkeypatch):
+    endpoint = Mock()
+    routes = IngressRoutes(endpoint, Mock())
     polls = [
         (0.0, True, None),
         (1.4, True, None),
@@ -32,13 +32,17 @@ def test_only_a_lasting_backlog_causes_refusals_and_then_each_further_one_does()
         (3.6, True, Priority.IDLE),
         (4.3, True, Priority.DELIVERY),
         (4.4, False, None),
-        (4.5, True, None),
-        (4.6, True, Priority.IDLE),
-        (4.7, False, None),
+        (4.42, True, Priority.IDLE),
+        (4.5, False, None),
+        (4.6, False, None),
         (7.0, True, None),
         (8.0, True, None),
     ]
-    assert [(now, is_behind, backlog.record_poll(is_behind, now)) for now, is_behind, _ in polls] == polls
+    monkeypatch.setattr("cuesta.ingress.routes.time", clock := Mock())
+    for now, is_behind, expected in polls:
+        clock.monotonic.return_value = now
+        routes.record_poll(is_behind)
+        assert endpoint.refused_priority is expected, now
 
 
 @pytest.mark.parametrize(

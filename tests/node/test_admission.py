@@ -3,6 +3,7 @@
 import asyncio
 import random
 import time
+from collections import deque
 from types import SimpleNamespace
 
 import pytest
@@ -69,14 +70,47 @@ def test_reports_are_shed_from_the_end_of_the_tolerated_backlog_until_the_node_h
 
 def test_a_shedding_queue_refuses_at_once_what_would_wait_too_long():
     shed = []
-    queue = WebhookQueue(shed.append, shedding_length=2)
+    queue = WebhookQueue(shed.append, is_in_sender=True)
     late = add_webhooks(queue, 1)
     queue.shed_late_webhooks(2.0)
-    flood = add_webhooks(queue, 3, Priority.DELIVERY, arrived_at=2.0)
+    flood = add_webhooks(queue, overload.MIN_SENDER_QUEUE_LENGTH + 1, Priority.DELIVERY, arrived_at=2.0)
     idle = add_webhooks(queue, 1, Priority.IDLE, "south", arrived_at=2.0)
-    add_webhooks(queue, 1, Priority.DELIVERY, "south", arrived_at=2.0)
-    add_webhooks(queue, 5, Priority.DURABLE, arrived_at=2.0)
-    assert shed == [*late, flood[2], *idle]
+    assert shed == [*late, flood[-1], *idle]
+    quiet = add_webhooks(queue, 1, Priority.DELIVERY, "south", arrived_at=2.0)
+    assert shed == [*late, flood[-1], *idle, flood[0]]
+    assert quiet[0] in queue.take_all_webhooks()
+    receipts = add_webhooks(queue, 5, Priority.DURABLE, arrived_at=2.0)
+    assert queue.take_all_webhooks() == receipts
+
+
+def test_reports_of_many_ranches_leave_a_limited_pool_of_connections_free_for_receipts():
+    """Each of a dozen queues gets three times what its node takes. The pool lasts for 0.15 s of that."""
+    random_generator, waiting, receipt_delays_s = random.Random(1), deque(), []
+    step_s, free_count = overload.TICK_INTERVAL_S / 5, 1080
+
+    def release_connection(webhook):
+        nonlocal free_count
+        free_count += 1
+
+    queues = [WebhookQueue(release_connection, is_in_sender=True) for _ in range(12)]
+    for step in range(3000):
+        now = step * step_s
+        waiting += [(now, Priority.DURABLE if index == 0 else Priority.IDLE) for index in range(72)]
+        for _ in range(min(free_count, len(waiting))):
+            created_at, priority = waiting.popleft()
+            free_count -= 1
+            ranch_id = str(random_generator.randrange(500))
+            webhook = Webhook(ranch_id, Join(str(created_at)), priority, print, now)
+            random_generator.choice(queues).add_webhook(webhook)
+        for queue in queues:
+            for webhook in queue.take_webhooks(2):
+                release_connection(webhook)
+                if webhook.priority is Priority.DURABLE:
+                    receipt_delays_s.append(now - float(webhook.event.dev_eui))
+            if step % 5 == 0:
+                queue.shed_late_webhooks(now)
+    assert len(receipt_delays_s) > 2990
+    assert max(receipt_delays_s) < overload.MAX_BACKLOG_DURATION_S
 
 
 def test_only_a_waiting_receipt_makes_the_node_limit_api_requests():

@@ -6,24 +6,40 @@ from urllib.parse import unquote
 
 import msgspec
 
-from cuesta.ingress.backlog import ReadBacklog
 from cuesta.ingress.http_connection import HttpConnection
 from cuesta.ingress.request_heads import HttpRequest
 from cuesta.ingress.router import IngressRouter
 from cuesta.service.connections.outbound import build_unavailable_error
 from cuesta.service.http.asgi import HttpError
+from cuesta.service.overload import MAX_BACKLOG_DURATION_S, TICK_INTERVAL_S
 from cuesta.service.webhooks.endpoint import WebhookEndpoint
+from cuesta.service.webhooks.shedding import SheddingState
 from cuesta.service.webhooks.sources import WEBHOOK_PREFIX
+from cuesta.service.webhooks.webhook import Priority
 
 
 class IngressRoutes:
     def __init__(self, endpoint: WebhookEndpoint, router: IngressRouter) -> None:
         self._endpoint = endpoint
         self._router = router
-        self._backlog = ReadBacklog()
+        self._shedding = SheddingState()
+        self._next_tick_at = 0.0
 
     def record_poll(self, has_unread_requests: bool) -> None:
-        self._endpoint.refused_priority = self._backlog.record_poll(has_unread_requests, time.monotonic())
+        """Select the reports to refuse unparsed. An unread webhook has no priority, so all would time out."""
+        now, shedding, priority = time.monotonic(), self._shedding, None
+        if now >= self._next_tick_at:
+            self._next_tick_at = now + TICK_INTERVAL_S
+            shedding.record_tick(now)
+        if not has_unread_requests:
+            shedding.record_room()
+        else:
+            shedding.record_backlog(now)
+            if shedding.should_shed(now):
+                shedding.record_shedding()
+                is_persistent = now > shedding.backlog_started_at + 1.5 * MAX_BACKLOG_DURATION_S
+                priority = Priority.DELIVERY if is_persistent else Priority.IDLE
+        self._endpoint.refused_priority = priority
 
     def handle_request(self, request: HttpRequest, connection: HttpConnection) -> None:
         encoded_path, _, query = request.target.partition(b"?")

@@ -83,11 +83,7 @@ class OutboundConnection:
         self._listener = listener
         self._outcomes = outcomes
         refusal = overload.build_overload_error(f"node {address} is behind, and has more urgent webhooks")
-        self._queue = WebhookQueue(
-            partial(outcomes.refuse_webhook, refusal),
-            overload.MAX_SENDER_QUEUE_LENGTH,
-            overload.SHEDDING_SENDER_QUEUE_LENGTH,
-        )
+        self._queue = WebhookQueue(partial(outcomes.refuse_webhook, refusal), is_in_sender=True)
         self._sent: dict[int, Webhook] = {}  # These webhooks have no response yet. The key is their number.
         self._replies: dict[int, asyncio.Future[Reply | None]] = {}
         self._call_ids = count()

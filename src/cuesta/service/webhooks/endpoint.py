@@ -34,7 +34,7 @@ class WebhookEndpoint:
         outcomes: OutcomeCounts,
     ) -> None:
         self.sources = sources
-        # Uplinks up to this priority are refused before they are parsed. See `ingress.backlog`.
+        # Uplinks up to this priority are refused before they are parsed. See `IngressRoutes.record_poll`.
         self.refused_priority: Priority | None = None
         self._classifier = classifier
         self._submit_webhook = submit_webhook

@@ -6,9 +6,9 @@ only its own webhooks.
 
 from collections import OrderedDict, deque
 from collections.abc import Callable
-from math import inf
 
 from cuesta.service import overload
+from cuesta.service.webhooks.shedding import SheddingState
 from cuesta.service.webhooks.webhook import Priority, Webhook
 
 _DURABLE = Priority.DURABLE
@@ -18,37 +18,30 @@ _RanchQueues = OrderedDict[str, deque[Webhook]]
 class WebhookQueue:
     """`shed_webhook` must answer each webhook that the queue gives up.
 
-    It sheds nothing until it is full, or its backlog has lasted for `MAX_BACKLOG_DURATION_S`. From then on,
-    late reports are shed, and so are those that would wait behind `shedding_length` others. That ends with a
-    tick in which the node had room and nothing was shed.
+    It sheds nothing until it is full, or `SheddingState` says so. From then on, late reports are shed. A
+    sender's queue then also holds no more reports than its node takes in a tick, because each occupies a
+    connection of the network server, which a receipt may be waiting for (journal/held-connections.md).
     """
 
-    def __init__(
-        self,
-        shed_webhook: Callable[[Webhook], None],
-        max_length: int = overload.MAX_QUEUE_LENGTH,
-        shedding_length: int = overload.MAX_QUEUE_LENGTH,
-    ) -> None:
+    def __init__(self, shed_webhook: Callable[[Webhook], None], is_in_sender: bool = False) -> None:
         self.length = 0
         self.has_late_receipts = False
         self._shed_webhook = shed_webhook
-        self._max_length = max_length
-        self._shedding_length = shedding_length
+        self._is_in_sender = is_in_sender
+        self._max_length = overload.MAX_SENDER_QUEUE_LENGTH if is_in_sender else overload.MAX_QUEUE_LENGTH
+        self._shedding_length = self._max_length
         self._levels: list[_RanchQueues] = [OrderedDict() for _ in Priority]
         self._level_lengths = [0] * len(Priority)
-        self._backlog_deadline = inf
-        self._shed_at = -inf
-        self._is_strict = False
-        # Both values cover the time since the previous tick.
-        self._had_room = True
-        self._has_shed = False
+        self._shedding = SheddingState()
+        self._taken_count = 0  # This covers the time since the previous tick.
 
     def is_shedding(self, now: float) -> bool:
-        return self._has_shed or now < self._shed_at + overload.HEARTBEAT_INTERVAL_S
+        return self._shedding.has_shed_recently(now)
 
     def add_webhook(self, webhook: Webhook) -> None:
-        if self._is_strict and not self._has_room_for(webhook):
-            self._has_shed = True
+        max_length = self._shedding_length if self._shedding.is_strict else self._max_length
+        if self.length >= max_length and not self._make_room(webhook):
+            self._shedding.record_shedding()
             self._shed_webhook(webhook)
             return
         level = self._levels[webhook.priority]
@@ -57,12 +50,7 @@ class WebhookQueue:
         ranch_queue.append(webhook)
         self._level_lengths[webhook.priority] += 1
         self.length += 1
-        if self._backlog_deadline == inf:
-            self._backlog_deadline = webhook.arrived_at + overload.MAX_BACKLOG_DURATION_S
-        if self.length > self._max_length:
-            lowest_level = next(filter(None, self._levels))
-            ranch_id = webhook.ranch_id if webhook.ranch_id in lowest_level else next(iter(lowest_level))
-            self._shed_oldest(lowest_level, ranch_id)
+        self._shedding.record_backlog(webhook.arrived_at)
 
     def take_webhooks(self, max_count: int) -> list[Webhook]:
         webhooks: list[Webhook] = []
@@ -75,9 +63,9 @@ class WebhookQueue:
                 if ranch_queue:
                     level[ranch_id] = ranch_queue
         self.length -= len(webhooks)
+        self._taken_count += len(webhooks)
         if len(webhooks) < max_count:
-            self._backlog_deadline = inf
-            self._had_room = True
+            self._shedding.record_room()
         return webhooks
 
     def take_all_webhooks(self) -> list[Webhook]:
@@ -86,7 +74,7 @@ class WebhookQueue:
 
     def shed_late_webhooks(self, now: float) -> None:
         """Call once per tick."""
-        if self._is_strict or now >= self._backlog_deadline:
+        if self._shedding.should_shed(now):
             for priority, level in enumerate(self._levels):
                 timeout_s = (
                     overload.DURABLE_QUEUE_TIMEOUT_S if priority == _DURABLE else overload.QUEUE_TIMEOUT_S
@@ -98,18 +86,26 @@ class WebhookQueue:
             each[0].arrived_at < now - overload.LATE_RECEIPT_DELAY_S
             for each in self._levels[_DURABLE].values()
         )
-        if self._has_shed:
-            self._shed_at = now
-        elif self._had_room:
-            self._is_strict = False
-        self._has_shed = self._had_room = False
+        if self._is_in_sender:
+            self._shedding_length = min(
+                self._taken_count + overload.MIN_SENDER_QUEUE_LENGTH, self._max_length
+            )
+        self._taken_count = 0
+        self._shedding.record_tick(now)
 
-    def _has_room_for(self, webhook: Webhook) -> bool:
-        """Other ranches' webhooks of the same priority do not keep out a ranch that has none waiting."""
+    def _make_room(self, webhook: Webhook) -> bool:
+        """Return whether `webhook` may join a queue that is at its limit, and shed one that it displaces."""
         priority = webhook.priority
-        has_waiting_webhook = webhook.ranch_id in self._levels[priority]
-        preceding_count = sum(self._level_lengths[priority if has_waiting_webhook else priority + 1 :])
-        return preceding_count < self._shedding_length or priority is _DURABLE
+        if lower_level := next(filter(None, self._levels[:priority]), None):
+            self._shed_oldest(lower_level, next(iter(lower_level)))
+            return True
+        if priority is _DURABLE and self.length < self._max_length:
+            return True
+        level = self._levels[priority]
+        if webhook.ranch_id in level or self._level_lengths[priority] == len(level):
+            return False
+        self._shed_oldest(level, next(key for key, ranch_queue in level.items() if len(ranch_queue) > 1))
+        return True
 
     def _shed_oldest(self, level: _RanchQueues, ranch_id: str) -> None:
         webhook = level[ranch_id].popleft()
@@ -117,5 +113,5 @@ class WebhookQueue:
             del level[ranch_id]
         self._level_lengths[webhook.priority] -= 1
         self.length -= 1
-        self._is_strict = self._has_shed = True
+        self._shedding.record_shedding()
         self._shed_webhook(webhook)
