@@ -6,6 +6,8 @@ from typing import Literal
 EventType = Literal[
     "ranch_released",
     "animal_outside",
+    "animal_motionless",
+    "pulse_limit_reached",
     "animal_unfenced",
     "collars_off_plan",
     "gateway_silent",
@@ -13,6 +15,7 @@ EventType = Literal[
     "move_delayed",
     "move_at_risk",
     "hazard_conflict",
+    "many_pulses",
     "animal_straggling",
     "animal_not_entered",
     "collar_silent",

@@ -55,6 +55,8 @@ OPERATIONS_BY_ROLE = {
         "get_network_health",
         "get_group_signing_key",
         "search_collars",
+        "summarize_fleet_inventory",
+        "export_fleet_inventory",
         "list_cooperative_events",
         "stream_cooperative_events",
     },

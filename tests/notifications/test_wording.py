@@ -20,7 +20,9 @@ def compose(event_types, language="en", animal_id="ES 17", size_limit=32_768, **
 
 @pytest.mark.parametrize("language", get_args(Language))
 def test_every_event_type_has_a_section(language):
-    message = compose(get_args(EventType), language, gateway_id="hill", hazard_name="N-5", battery_percent=9)
+    message = compose(
+        get_args(EventType), language, gateway_id="hill", hazard_name="N-5", battery_percent=9, pulse_count=12
+    )
     assert len(message.body.split("\n\n")) == len(get_args(EventType))
     assert "None" not in message.body and "_" not in message.body
 
@@ -58,3 +60,9 @@ def test_a_message_of_any_size_counts_all_escapes(language, size_limit):
     event_types = ["animal_outside"] * 700 + [*get_args(EventType)] * 20
     message = compose(event_types, language, "Ñ" * 200, size_limit, position=[-4.5, 40.2])
     assert message.size <= size_limit and "(720)" in message.body
+
+
+def test_an_animal_that_has_returned_is_told_last_and_not_as_an_escape():
+    message = compose(["animal_outside", "battery_low"], has_returned=True, battery_percent=9)
+    assert message.title == "La Loma: Low battery"
+    assert message.body.endswith("ES 17 of herd heifers left its fence, and has returned.")

@@ -21,6 +21,7 @@ from cuesta.api import (
     gateways,
     herds,
     imports,
+    inventory,
     keys,
     networks,
     people,
@@ -30,6 +31,7 @@ from cuesta.api import (
     registration,
     strips,
     tracks,
+    welfare,
 )
 from cuesta.api.context import ApiContext
 from cuesta.api.features import create_feature_router
@@ -92,6 +94,8 @@ def create_app(database: Database, settings: NodeSettings, live_view: LiveView, 
         collars,
         delivery_traces,
         tracks,
+        welfare,
+        inventory,
         change_feed,
         view_routes,
         cooperative,

@@ -12,6 +12,7 @@ from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.report import Containment, HandoverState
 from cuesta.schema.collars import Collar, ProbableCause
 from cuesta.schema.edits import CollarProgress
+from cuesta.schema.inventory import format_firmware_version
 from cuesta.storage.collars import collar_states
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.progress import edit_progress as progress
@@ -40,6 +41,7 @@ def describe_collar(collar: collar_states.Collar) -> dict[str, Any]:
     readiness = get_collar_readiness(facts, collar.due_version)
     has_fault = readiness == "needs_attention" or flags not in ([], ["never_heard"])
     status = get_status(facts, collar.plan.versions)
+    has_welfare_alert = bool(collar.is_motionless or collar.is_pulse_limit_reached)
     return {
         "dev_eui": collar.dev_eui,
         "herd_id": collar.herd_id,
@@ -47,7 +49,7 @@ def describe_collar(collar: collar_states.Collar) -> dict[str, Any]:
         "status": status,
         "animal_state": collar.animal_state,
         "has_due_fence": readiness == "ready",
-        "needs_attention": containment == "escaped" or has_fault,
+        "needs_attention": containment == "escaped" or has_fault or has_welfare_alert,
         "is_unfenced": collar.animal_facts.is_unenforced and collar.plan.is_fence_due,
         "is_penned": collar.plan.is_penned,
         "desired_version": facts.desired_version,
@@ -59,10 +61,13 @@ def describe_collar(collar: collar_states.Collar) -> dict[str, Any]:
         "gateway_id": collar.gateway_id,
         "battery_percent": collar.battery_percent,
         "protocol": _get_protocol(collar),
-        "firmware_version": _format_firmware_version(collar.firmware_version),
+        "firmware_version": format_firmware_version(collar.firmware_version),
         "handover": _HANDOVER_NAMES[collar.handover or 0],
         "is_key_rotation_pending": collar.is_key_rotation_pending,
+        "is_pulse_limit_reached": collar.is_pulse_limit_reached,
+        "is_motionless": collar.is_motionless,
         "flags": flags,
+        "stolen_at": _convert_time(collar.stolen_at),
         "retired_at": _convert_time(collar.retired_at),
         **_describe_contact(collar, is_waiting=status not in ("unassigned", "synced")),
     }
@@ -82,10 +87,6 @@ def _get_protocol(collar: collar_states.Collar) -> int | None:
     if collar.seen_at is None:
         return None
     return 3 if collar.is_authenticated else 2 if collar.capabilities else 1
-
-
-def _format_firmware_version(value: int | None) -> str | None:
-    return None if value is None else ".".join(map(str, value.to_bytes(3)))
 
 
 def convert_collar_progress(entry: progress.CollarProgress) -> CollarProgress:

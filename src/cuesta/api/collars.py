@@ -33,6 +33,7 @@ async def list_collars(
     unconfirmed: Annotated[bool, Query(description="Only collars that lack their due fence.")] = False,
     unreachable: Annotated[bool, Query(description="Only silent and deaf collars, even if synced.")] = False,
     include_retired: Annotated[bool, Query(description="Also list retired collars.")] = False,
+    stolen: Annotated[bool, Query(description="Only the collars that are marked as stolen.")] = False,
     cursor: Cursor = None,
     limit: Limit = DEFAULT_PAGE_SIZE,
 ) -> Response:
@@ -45,6 +46,7 @@ async def list_collars(
             only_unreachable=unreachable,
             search=search,
             include_retired=include_retired,
+            only_stolen=stolen,
             after=cursor,
             limit=limit + 1,
         )

@@ -13,7 +13,9 @@ from cuesta.api.access import STAFF_ONLY
 from cuesta.api.context import Context
 from cuesta.api.event_counters import POLL_INTERVAL_S
 from cuesta.api.event_streams import LastEventId, SequenceNumber, open_stream
-from cuesta.api.paging import Limit, build_page
+from cuesta.api.inventory import InventoryQuery, fetch_inventory_page
+from cuesta.api.paging import build_page
+from cuesta.api.problems import ProblemError
 from cuesta.api.route_class import create_router
 from cuesta.schema.base import DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE, Name, Page
 from cuesta.schema.cooperative import CollarMatches, CooperativeEvent, EventSelection
@@ -37,6 +39,10 @@ class _PageQuery(_StreamQuery):
     limit: int = Field(default=DEFAULT_PAGE_SIZE, ge=1, le=MAX_PAGE_SIZE)
 
 
+class _CollarQuery(InventoryQuery):
+    search: Name | None = Field(default=None, description="Part of an ear tag or a DevEUI, in any case.")
+
+
 @dataclass(frozen=True, slots=True)
 class _SelectedEvents:
     database: Database
@@ -52,14 +58,15 @@ class _SelectedEvents:
 
 
 @router.get("/collars", dependencies=STAFF_ONLY)
-async def search_collars(
-    context: Context,
-    search: Annotated[Name, Query(description="Part of an ear tag or a DevEUI, in any case.")],
-    limit: Limit = DEFAULT_PAGE_SIZE,
-) -> CollarMatches:
-    """Find active and retired collars in all ranches."""
-    rows = await collar_search.search_collars(context.database, search, limit + 1)
-    return CollarMatches.model_validate({"items": rows[:limit], "has_more": len(rows) > limit})
+async def search_collars(context: Context, query: Annotated[_CollarQuery, Query()]) -> CollarMatches:
+    """List all ranches' collars in service that pass the filters, or `search` the active and retired ones."""
+    if query.search is None:
+        page = await fetch_inventory_page(context, None, query)
+        return CollarMatches.model_validate({**dict(page), "has_more": page.next_cursor is not None})
+    if names := query.model_dump(exclude_none=True, exclude={"search", "limit"}):
+        raise ProblemError(422, "invalid_request", f"search cannot be combined with {', '.join(names)}")
+    rows = await collar_search.search_collars(context.database, query.search, query.limit + 1)
+    return CollarMatches.model_validate({"items": rows[: query.limit], "has_more": len(rows) > query.limit})
 
 
 @router.get("/events", dependencies=STAFF_ONLY)

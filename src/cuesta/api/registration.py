@@ -32,7 +32,7 @@ from cuesta.schema.people import Access
 from cuesta.storage.collars import collar_states
 from cuesta.storage.operations.submissions import Outcome, claim_submission
 from cuesta.storage.ranches.transactions import RanchSnapshot, lock_ranch, roll_back_if
-from cuesta.storage.registration import registration, transfers
+from cuesta.storage.registration import registration, thefts, transfers
 
 router = create_router("collars")
 bulk_router = create_router("collars", route_class=UploadRoute)
@@ -92,6 +92,18 @@ async def retire_collar(operation: Operation, dev_eui: CollarName, response: Res
     outcome = await operation.run(registration.retire_collar, dev_eui)
     result = ChangeResult(**describe_result(outcome.change))
     return select_deletion_body(response, result, operation.submission.is_dry_run)
+
+
+@router.put("/collars/{dev_eui}/theft")
+async def record_theft(operation: Operation, dev_eui: CollarName) -> ChangeResult:
+    """Mark the collar as stolen. It is retired and leaves its group, and its position is still recorded."""
+    return ChangeResult(**describe_result((await operation.run(thefts.record_theft, dev_eui)).change))
+
+
+@router.delete("/collars/{dev_eui}/theft")
+async def end_theft(operation: Operation, dev_eui: CollarName) -> ChangeResult:
+    """Stop recording a stolen collar's position. It stays retired until it is registered again."""
+    return ChangeResult(**describe_result((await operation.run(thefts.end_theft, dev_eui)).change))
 
 
 @router.post("/collars/{dev_eui}/replace")

@@ -43,6 +43,8 @@ COMMANDS: list[CommandEntry] = [
     CommandEntry("changes", "ranch.changes:app", RANCH, "List and undo changes."),
     CommandEntry("edits", "ranch.edits:app", RANCH, "Follow, undo and cancel edits."),
     CommandEntry("collars", "ranch.collars:app", RANCH, "Import, find, change and retire collars."),
+    CommandEntry("inventory", "ranch.inventory:app", RANCH, "Show collars' firmware and battery.", "summary"),
+    CommandEntry("welfare", "ranch.welfare:app", RANCH, "Show animals' cues and pulses.", "days"),
     CommandEntry("paddocks", "ranch.features:paddocks_app", RANCH, "Import, export and save paddocks."),
     CommandEntry("hazards", "ranch.features:hazards_app", RANCH, "Record roads and other hazards."),
     CommandEntry("water-points", "ranch.features:water_points_app", RANCH, "Record water points."),

@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import replace
 from typing import Self
 
+from cuesta.client.inventory import InventoryClient
 from cuesta.client.networks import NetworkClient
 from cuesta.client.people import PeopleClient, change_access
 from cuesta.client.ranch import POLL_INTERVAL_S, RanchClient
@@ -136,6 +137,10 @@ class CuestaClient:
 
     def list_ranches(self) -> AsyncIterator[Ranch]:
         return (self._root / "ranches").iterate(Page[Ranch])
+
+    @property
+    def inventory(self) -> InventoryClient:
+        return InventoryClient(self._root, self._root / "collars")
 
     async def search_collars(self, text: str, limit: int | None = None) -> CollarMatches:
         """Find a part of an ear tag or a DevEUI in all ranches."""

@@ -145,6 +145,12 @@ class PlanOperations:
     async def retire_collar(self, dev_eui: str, *, idempotency_key: str | None = None) -> AssessedResult:
         return await self._locate_collar(dev_eui).delete_with_warnings(idempotency_key)
 
+    async def set_stolen(
+        self, dev_eui: str, is_stolen: bool = True, *, idempotency_key: str | None = None
+    ) -> ChangeResult:
+        resource = self._locate_collar(dev_eui) / "theft"
+        return await resource.write("PUT" if is_stolen else "DELETE", None, ChangeResult, idempotency_key)
+
     async def put_feature(
         self,
         kind: FeatureKind,

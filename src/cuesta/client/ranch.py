@@ -6,8 +6,10 @@ from dataclasses import replace
 from datetime import datetime
 
 from cuesta.client.destinations import DestinationClient
+from cuesta.client.inventory import InventoryClient
 from cuesta.client.operations import PlanOperations
 from cuesta.client.people import PeopleClient
+from cuesta.client.welfare import WelfareClient
 from cuesta.schema.base import MAX_PAGE_SIZE, Page
 from cuesta.schema.change_feed import CollarChanges
 from cuesta.schema.changes import ChangeSet
@@ -55,6 +57,14 @@ class RanchClient(PlanOperations):
     @property
     def people(self) -> PeopleClient:
         return PeopleClient(self._root, self._root / "access-log")
+
+    @property
+    def welfare(self) -> WelfareClient:
+        return WelfareClient(self._root)
+
+    @property
+    def inventory(self) -> InventoryClient:
+        return InventoryClient(self._root, self._root / "inventory")
 
     def select_dry_run(self) -> PlanOperations:
         """Return the operations on plans as dry runs, which save nothing."""
@@ -124,6 +134,7 @@ class RanchClient(PlanOperations):
         unconfirmed: bool = False,
         unreachable: bool = False,
         include_retired: bool = False,
+        stolen: bool = False,
     ) -> AsyncIterator[Collar]:
         return (self._root / "collars").iterate(
             Page[Collar],
@@ -132,6 +143,7 @@ class RanchClient(PlanOperations):
             unconfirmed=unconfirmed,
             unreachable=unreachable,
             include_retired=include_retired,
+            stolen=stolen,
             limit=MAX_PAGE_SIZE,
         )
 

@@ -13,7 +13,7 @@ from cuesta.domain.clock import Clock
 from cuesta.integrations.dialect import Dialect
 from cuesta.lorawan.events import QueueUpdate
 from cuesta.node.checks.runner import Checks
-from cuesta.node.commits import contact_writes, track_writes
+from cuesta.node.commits import contact_writes, stimulus_writes, track_writes
 from cuesta.node.commits.first_contacts import FirstContacts
 from cuesta.node.commits.late_reports import LateReports
 from cuesta.node.commits.receipts import Receipts
@@ -147,6 +147,7 @@ class Node:
         self._contact_writes = contact_writes.ContactWrites(
             database.urgent, ranches, first_contacts, self._loop_monitor
         )
+        self._stimulus_writes = stimulus_writes.StimulusWrites(database, ranches)
         self._track_writes = track_writes.TrackWrites(database, ranches, self.clock)
         late_reports = LateReports(database.urgent, settings.fleet_key, self.clock, tasks)
         receipts = Receipts(
@@ -381,6 +382,7 @@ class Node:
             (self._store_monitor.check_store, STORE_CHECK_INTERVAL_S),
             (self._contact_writes.write_due_contacts, contact_writes.WRITE_INTERVAL_S),
             (self._contact_writes.retain_contacts, contact_writes.WRITE_INTERVAL_S),
+            (self._stimulus_writes.write_readings, stimulus_writes.WRITE_INTERVAL_S),
             (self._track_writes.write_positions, track_writes.WRITE_INTERVAL_S),
             (self._track_writes.pack_due_ranches, track_writes.PACKING_INTERVAL_S),
         ]:
@@ -415,6 +417,7 @@ class Node:
                 await self._contact_writes.write_contacts()
                 await self._gateways.write_final_state()
                 await self._track_writes.write_positions()
+                await self._stimulus_writes.write_readings()
                 await self._registration.remove_registration()
         await self.database.close()
         await self.tasks.aclose()  # A change notification may have started a load.

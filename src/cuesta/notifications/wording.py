@@ -14,6 +14,7 @@ from cuesta.notifications.model import Notification, NotifiedEvent
 from cuesta.time_zones import load_time_zone
 
 MAX_LINES_PER_SECTION = 20
+_RETURN_KEY = "animal_outside_returned"
 
 # Chat services differ in how they escape mentions, links and formatting, and some cannot. None of them reads
 # the full-width form of a character as markup.
@@ -59,6 +60,8 @@ def compose_message(
         for group in _group_events([event for event in notification.events if event.type == event_type]):
             heading = phrases[_get_phrase_key(group[0])][0]
             sections[heading].append(_format_item(group, phrases, time_zone, replacements))
+    if returned := sections.pop(heading := phrases[_RETURN_KEY][0], None):
+        sections[heading] = returned  # It needs no action, so it is last.
     ranch_name = notification.ranch_name.translate(replacements)[: size_limit // 4]
     if not sections:
         heading, body = phrases["withheld" if notification.is_withheld else "test"]
@@ -76,6 +79,8 @@ def _load_phrases() -> dict[str, dict[str, Any]]:
 
 
 def _get_phrase_key(event: NotifiedEvent) -> str:
+    if event.type == "animal_outside" and event.details.get("has_returned"):
+        return _RETURN_KEY
     return f"{event.type}_removal" if event.details.get("is_removal") else event.type
 
 
@@ -149,6 +154,7 @@ def _format_item(
         count=len(events),
         activation_time=format_time(details.get("activate_at") or occurred_at),
         battery_percent=details.get("battery_percent"),
+        pulse_count=details.get("pulse_count"),
         **{field: (value or "-").translate(replacements) for field, value in user_texts.items()},
     )
     line = f"- {format_time(occurred_at)}: {text}"

@@ -62,6 +62,7 @@ class CollarRecord(Struct, frozen=True, gc=False):
     # Higher versions are from after the latest restore, so no report that it has lost can name them.
     version_floor: int = MAX_VERSION
     is_key_rotation_pending: bool = False  # The collar is to be sent the key that follows `key`.
+    is_stolen: bool = False  # The collar is retired, but it stays loaded and its position is recorded.
 
     def copy_contact(self, other: "CollarRecord") -> "CollarRecord":
         """Return this record with the latest contact of `other`, and with the time of its read."""

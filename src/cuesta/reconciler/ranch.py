@@ -27,6 +27,7 @@ from cuesta.protocol.records import (
     Rejection,
     StorageLoss,
 )
+from cuesta.protocol.stimulus_records import StimulusReading
 from cuesta.protocol.v3.report import REPORT_PORT
 from cuesta.reconciler.airtime.gateways import GatewayLoad, GatewayTable, RanchGateways
 from cuesta.reconciler.airtime.overdue_uplinks import MAX_UNREAD_AGE_S
@@ -111,6 +112,7 @@ class RanchReconciler:
         self.wrong_region_dev_euis: set[str] = set()
         self.report_wrong_region: Callable[[Uplink], None] = lambda _uplink: None
         self.contacts = UnsavedContacts()
+        self.stimulus_readings: list[StimulusReading] = []  # The node takes them from this list.
         self.owned_since = inf  # From this time on, no other node has handled the ranch's uplinks.
 
     @property
@@ -342,6 +344,7 @@ class RanchReconciler:
         if collar.settled_record is collar.record and self._handle_routine_uplink(collar, uplink, now):
             return None
         reading = read_uplink(collar, uplink, now)
+        self.stimulus_readings += reading.stimuli
         report, received_at = reading.report, convert_timestamp(uplink.received_at, now)
         claims = collar.list_claims(uplink, report, received_at) if report else []
         transfer = storage_loss = rejection = None

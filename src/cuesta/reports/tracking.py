@@ -12,6 +12,7 @@ from cuesta.protocol.fence import Fence
 from cuesta.protocol.fragment import Transfer
 from cuesta.protocol.records import CollarRecord, ContainmentReport, KeyChange
 from cuesta.protocol.report import ActiveSection, Receipt, Report, StatusSection
+from cuesta.protocol.stimulus_records import StimulusReading
 from cuesta.protocol.v3.report import GroupProgress, Protocol3Report
 from cuesta.reports.observations import Observation
 
@@ -31,6 +32,7 @@ class Reading(Struct, gc=False):
     frame_gap: int = 0  # The increase of the frame counter, or 0 after a rejoin or a reset
     credible_report: Report | None = None  # The part of a new uplink's report that guides the delivery
     source: Protocol3Report | None = None  # The authentic form of the latest report
+    stimuli: tuple[StimulusReading, ...] = ()  # An earlier report can have the latest counters too.
 
 
 class StoredOrder(Protocol):

@@ -138,7 +138,10 @@ class Collar(CollarContact):
         default=None, description="The count of its herd that includes the animal; null if there is none."
     )
     has_due_fence: bool = Field(description="Whether it has confirmed the fence that is due.")
-    needs_attention: bool = Field(description="Whether the animal has escaped or the collar has a fault.")
+    needs_attention: bool = Field(
+        description="Whether the animal has escaped, is motionless or is at its pulse limit, or the collar "
+        "has a fault."
+    )
     is_unfenced: bool = Field(description="Whether a fence is due, and no fence holds the animal.")
     is_penned: bool = Field(description="Whether an individual fence is due, instead of its herd's.")
     desired_version: int = Field(description="The version of the last move of its plan.")
@@ -157,8 +160,13 @@ class Collar(CollarContact):
         default="none", description="Whether one earlier fence is still open for the animal, or several are."
     )
     is_key_rotation_pending: bool = Field(default=False, description="Whether it has yet to use its new key.")
+    is_pulse_limit_reached: bool | None = Field(
+        default=None, description="Null unless the collar reports it."
+    )
+    is_motionless: bool | None = Field(default=None, description="Null unless the collar reports it.")
     flags: list[str]
     retired_at: datetime | None
+    stolen_at: datetime | None = Field(default=None, description="When the collar was marked as stolen.")
 
 
 class ChangedCollar(Collar, ChangeResult):

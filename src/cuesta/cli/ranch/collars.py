@@ -58,11 +58,12 @@ async def list_collars(
         bool, typer.Option("--unconfirmed", help="Only those without the due fence.")
     ] = False,
     unreachable: Annotated[bool, typer.Option("--unreachable", help="Only silent or deaf collars.")] = False,
+    stolen: Annotated[bool, typer.Option("--stolen", help="Only those marked as stolen.")] = False,
 ) -> None:
     """List collars with their status, last contact and position."""
     ranch = await session.select_ranch()
     collars = ranch.list_collars(
-        herd_id=herd, search=search, unconfirmed=unconfirmed, unreachable=unreachable
+        herd_id=herd, search=search, unconfirmed=unconfirmed, unreachable=unreachable, stolen=stolen
     )
     await session.print_items(collars, _COLLAR_COLUMNS, ranch)
 
@@ -148,6 +149,21 @@ async def retire_collar(
     review = Review(dry_run, yes)
     summary = f"Retired collar {dev_eui}."
     await run_change(session, lambda ranch: ranch.retire_collar(dev_eui), review, summary, retired=dev_eui)
+
+
+@app.command("mark-stolen")
+@api_command
+async def mark_stolen(
+    session: Session,
+    dev_eui: CollarArgument,
+    clears_mark: Annotated[bool, typer.Option("--clear", help="Stop recording. It stays retired.")] = False,
+    dry_run: DryRunOption = False,
+    yes: YesOption = False,
+) -> None:
+    """Retire a stolen collar, and keep recording its position. `collars list --stolen` shows that."""
+    summary = f"Collar {dev_eui} is {'no longer ' if clears_mark else ''}marked as stolen."
+    review = Review(dry_run, yes)
+    await run_change(session, lambda ranch: ranch.set_stolen(dev_eui, not clears_mark), review, summary)
 
 
 @app.command("replace")

@@ -9,7 +9,9 @@ from math import ceil, inf
 
 from cuesta.node.ranches.registry import LoadedRanch, Ranches
 from cuesta.protocol.report import Containment, HandoverState
+from cuesta.protocol.v3.report import Condition
 from cuesta.reconciler.collars.state import CollarState
+from cuesta.reports.trackers import get_counter_order
 from cuesta.storage.connection.batches import BATCH_SIZE, iterate_with_pauses
 from cuesta.storage.notifications.conditions import LOW_BATTERY_PERCENT
 
@@ -75,7 +77,8 @@ def may_be_uncontained(collar: CollarState) -> bool:
     if record.is_escaped or containment is Containment.ESCAPED:
         return True
     if containment is Containment.CONTAINED:
-        return False
+        order = get_counter_order(collar)
+        return bool(order and order.condition and Condition.from_int(order.condition).is_pulse_limit_reached)
     if record.assignments:
         return True
     return record.confirmed_version > 0 and not (record.confirmed_fence and not record.confirmed_fence.rings)

@@ -401,7 +401,7 @@ class CollarState(ObservedCollar, gc=False):
         return Contact(
             dev_eui=self.record.dev_eui,
             seen_at=self.contact_at,
-            position=None if self.record.is_retired else observation.position,
+            position=None if self.record.is_retired and not self.record.is_stolen else observation.position,
             position_at=observation.position_at,
             position_sent_at=observation.position_sent_at,
             battery_percent=observation.battery_percent,

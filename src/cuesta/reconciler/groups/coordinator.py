@@ -106,7 +106,7 @@ class GroupCoordinator:
 
     def apply_report(self, collar: CollarState, queue_address: str, now: float) -> bytes | None:
         """Process a new report of a collar with the capability. Return the set-up that it needs, if any."""
-        if not self._formation.is_on_network(collar):
+        if collar.record.is_stolen or not self._formation.is_on_network(collar):
             return self._enrollment.build_setup(collar, None, now)
         self._formation.queue_address = queue_address
         if now >= self._formation_at and self._maintenance_at == inf:

@@ -27,6 +27,7 @@ from cuesta.reports.authenticated.enforcement import (
 )
 from cuesta.reports.authenticated.order import COUNTER_MODULUS, CounterOrder
 from cuesta.reports.authenticated.sections import convert_report
+from cuesta.reports.authenticated.stimuli import read_stimuli
 from cuesta.reports.liveness import may_precede_restore
 from cuesta.reports.positions import find_routine_position, is_plausible_fix, resolve_position
 from cuesta.reports.reading import compute_fingerprint, read_report
@@ -193,7 +194,8 @@ class AuthenticatedTracker(Struct, gc=False):
         report = credible_report = convert_report(source, order.containment)
         if _precedes_receipt(collar, report):
             credible_report = structs.replace(report, active=None, stored=None)
-        return Reading(Novelty.LATEST, report, self._record_frame(uplink), credible_report, source)
+        stimuli = read_stimuli(uplink, source.stimuli, number, now, is_latest=True)
+        return Reading(Novelty.LATEST, report, self._record_frame(uplink), credible_report, source, stimuli)
 
     def _read_earlier_report(
         self, collar: ObservedCollar, uplink: Uplink, source: Protocol3Report, number: int, now: float
@@ -207,7 +209,8 @@ class AuthenticatedTracker(Struct, gc=False):
             self._apply_enforcement(collar, uplink, source, report, number, is_plausible, now)
         if collar.record.is_key_rotation_pending:  # A thief can have forged the highest counter.
             return self._read_unverified_uplink(collar, uplink, report, now)
-        return Reading(Novelty.EARLIER, report)
+        stimuli = read_stimuli(uplink, source.stimuli, number, now, is_latest=False)
+        return Reading(Novelty.EARLIER, report, stimuli=stimuli)
 
     def _read_legacy_uplink(self, collar: ObservedCollar, uplink: Uplink, now: float) -> Reading:
         """A collar that seems to be rolled back gets its fences, so that it can prove that by a receipt."""

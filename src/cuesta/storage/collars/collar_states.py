@@ -93,6 +93,7 @@ REPORTED_CONTAINMENT = (
 )
 HAS_FIX_WHILE_UNFENCED = "position_at >= coalesce(unfenced_since, seen_at)"
 IS_UNENFORCED = f"""(CASE
+    WHEN is_pulse_limit_reached THEN true
     WHEN reported_version IS NULL THEN confirmed_version = 0
     WHEN {REPORTED_CONTAINMENT} = {Containment.NOT_ENTERED}
         THEN {HAS_FIX_WHILE_UNFENCED} OR seen_at >= unfenced_since + {NO_FIX_TIMEOUT_S}
@@ -145,6 +146,9 @@ class Collar(Struct, frozen=True, gc=False):
     is_authenticated: bool | None
     firmware_version: int | None
     is_key_rotation_pending: bool
+    is_pulse_limit_reached: bool | None
+    is_motionless: bool | None
+    stolen_at: float | None
 
     @property
     def position(self) -> Point | None:
@@ -246,6 +250,7 @@ async def list_collars(
     only_unreachable: bool = False,
     search: str | None = None,
     include_retired: bool = False,
+    only_stolen: bool = False,
     after: str | None = None,
     limit: int,
 ) -> list[Collar]:
@@ -255,7 +260,9 @@ async def list_collars(
             OR strpos(build_ear_tag_key(concat(animal_id, dev_eui)), build_ear_tag_key($6)) > 0
         )
     """
-    arguments = include_retired, herd_id, search
+    if only_stolen:
+        condition += " AND stolen_at NOTNULL"
+    arguments = include_retired or only_stolen, herd_id, search
     selected = None
     if only_unconfirmed or only_unreachable:
         selected = sorted(
@@ -305,9 +312,9 @@ async def _group_collars(
 
 
 async def find_ranch_ids(database: Database, dev_euis: Sequence[str]) -> dict[str, str]:
-    """Return the ranch of each of `dev_euis` that is active or awaits a release."""
+    """Return the ranch of each of `dev_euis` that is active, is stolen or awaits a release."""
     query = f"""
         SELECT dev_eui, ranch_id FROM collars c
-        WHERE dev_eui = ANY ($1) AND (retired_at IS NULL OR {RELEASE_VERSION} IS NOT NULL)
+        WHERE dev_eui = ANY ($1) AND (retired_at IS NULL OR stolen_at NOTNULL OR {RELEASE_VERSION} NOTNULL)
     """
     return {row["dev_eui"]: row["ranch_id"] for row in await database.fetch(query, dev_euis)}

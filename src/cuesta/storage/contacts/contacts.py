@@ -28,6 +28,7 @@ from cuesta.storage.escapes.incidents import (
 )
 from cuesta.storage.escapes.wearers import IS_REUSE, select_own_reports
 from cuesta.storage.ranches.event_log import NewEvent, append_events
+from cuesta.storage.welfare.alerts import HAS_WELFARE_CHANGE, find_welfare_events
 
 _COPIED_COLUMNS = """
     dev_eui, seen_at, reported_at, position_at, battery_percent, reported_version, reported_stored_version,
@@ -154,7 +155,7 @@ _UPSERT_CONTACTS = f"""
             nullif(settled_version, previous_settled_version) AS new_settled_version,
             straggling_at = seen_at AS is_new_straggler, containment = {Containment.ESCAPED} AS is_escaped,
             {HAS_UNFENCED_CHANGE} OR {AWAITS_UNFENCED_CHECK} AS has_unfenced_change,
-            previous_seen_at IS NULL AS is_first
+            {HAS_WELFARE_CHANGE} AS has_welfare_change, previous_seen_at IS NULL AS is_first
     ), overtaken AS (  -- A new owner's contact can lack the position that the former one had not written.
         UPDATE contacts stored
         SET (longitude, latitude, position_at) = (position[1], position[2], batch.position_at)
@@ -182,6 +183,7 @@ _UPSERT_CONTACTS = f"""
     SELECT *, (SELECT ranch_id FROM collars WHERE dev_eui = changed.dev_eui) FROM (
         SELECT * FROM (
             SELECT * FROM written WHERE is_new_straggler OR is_escaped OR has_unfenced_change OR is_first
+                OR has_welfare_change
         ) AS w
         FULL JOIN (
             SELECT dev_eui FROM json_each_text($2) AS batch (dev_eui, ranch_id) WHERE NOT {_HAS_LEFT_RANCH}
@@ -258,6 +260,8 @@ async def upsert_contacts(
             await update_unfenced_periods(connection, list(ranch_ids))
             await record_delayed_unfenced_periods(connection, own_reports)
             events += await find_unfenced_events(connection, list(ranch_ids))
+        if welfare_dev_euis := [row["dev_eui"] for row in rows if row["has_welfare_change"]]:
+            events += await find_welfare_events(connection, welfare_dev_euis)
         events += [_build_straggler_event(row) for row in rows if row["is_new_straggler"]]
         await append_events(connection, events)
     return escaped_dev_euis

@@ -56,7 +56,7 @@ _PROFILE_COLUMNS = f"""
     CASE WHEN restored_version > 0 AND ({AWAITS_REPORT} OR {UNKNOWN_VERSION} > 0)
         THEN restored_version ELSE 0 END,
     has_wrong_clock, has_valid_time IS NOT FALSE, (containment = {Containment.ESCAPED}) IS TRUE,
-    is_key_rotation_pending,
+    is_key_rotation_pending, stolen_at IS NOT NULL,
     CASE WHEN desired_version > confirmed_version
         AND (cohort_version > confirmed_version + 1 OR cohort_id IS NULL)
     THEN array_to_string(ARRAY(
@@ -88,6 +88,7 @@ class _Profile(NamedTuple):
     has_valid_time: bool
     is_escaped: bool
     is_key_rotation_pending: bool
+    is_stolen: bool
     periods: str | None  # This is None if every unconfirmed version of the collar is of its present cohort.
 
 
@@ -171,7 +172,7 @@ class RecordLoader:
         self._selections |= selections
 
     async def build_records(self) -> list[CollarRecord]:
-        """Return the active collars, and the retired ones that await a release."""
+        """Return the active collars, and the retired ones that await a release or are stolen."""
         build_template = cache(lambda values: self._build_template(_Profile._make(values)))
         records = []
         while self._pages:
@@ -214,7 +215,7 @@ class RecordLoader:
         return completed
 
     def _build_template(self, profile: _Profile) -> _Template | None:
-        if profile.is_retired and not profile.release_version:
+        if profile.is_retired and not (profile.release_version or profile.is_stolen):
             return None
         _, pending, held, superseded = self._selections[profile]
         confirmed = self._assignments.get(profile.confirmed_version)
@@ -227,6 +228,7 @@ class RecordLoader:
             superseded=self._list_assignments(superseded),
             herd_id="" if profile.is_retired else intern(profile.herd_id),
             is_retired=profile.is_retired,
+            is_stolen=profile.is_stolen,
             plan_time=self._plan_time,
             held_fences=self._list_held_fences(held),
             capabilities=Capabilities.from_int(profile.capabilities) if profile.capabilities else None,

@@ -27,7 +27,7 @@ _OF_RANCH = "ranch_id = $1"
 _OF_COLLARS = "dev_eui IN (SELECT dev_eui FROM collars WHERE ranch_id = $1)"
 # Later records must not precede these times. Each entry is a table, a condition and columns.
 _HISTORY_TIMES = [
-    ("collars", _OF_RANCH, ["registered_at", "retired_at"]),
+    ("collars", _OF_RANCH, ["registered_at", "retired_at", "stolen_at"]),
     ("periods", _OF_RANCH, ["started_at", "ended_at"]),
     ("versions", _OF_RANCH, ["assigned_at", "withdrawn_at"]),
 ]

@@ -15,7 +15,10 @@ from cuesta.storage.escapes.recording_gaps import SELECT_GAPS
 
 IncidentKind = Literal["escaped", "unfenced", "silent", "unknown", "unrecorded", "unknown_fence"]
 
-_IS_UNFENCED = f"{REPORTED_CONTAINMENT} IN ({Containment.NO_FENCE}, {Containment.NOT_ENTERED})"
+_IS_UNFENCED = f"""(
+    {REPORTED_CONTAINMENT} IN ({Containment.NO_FENCE}, {Containment.NOT_ENTERED})
+    OR is_pulse_limit_reached IS TRUE
+)"""
 # This is true for a row of `contacts` whose unfenced period has started or ended.
 HAS_UNFENCED_CHANGE = f"({_IS_UNFENCED}) = (unfenced_since IS NULL)"
 _NO_DETAILS = "NULL, NULL, NULL, NULL, false"  # These are the fields of `Incident` from `version` on.

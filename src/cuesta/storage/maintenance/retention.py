@@ -140,7 +140,11 @@ _DELETE_INCIDENTS = """
         SELECT dev_eui, max(report_number) FROM reports WHERE report_number NOTNULL GROUP BY dev_eui
         ON CONFLICT (dev_eui) DO UPDATE
         SET report_number = greatest(excluded.report_number, stored.report_number)
-    ), gaps AS (DELETE FROM recording_gaps WHERE ranch_id = $1 AND ended_at < $2)
+    ), gaps AS (DELETE FROM recording_gaps WHERE ranch_id = $1 AND ended_at < $2),
+    stimuli AS (
+        DELETE FROM stimulus_days
+        WHERE dev_eui IN (SELECT dev_eui FROM collars WHERE ranch_id = $1) AND counted_until < $2
+    )
     DELETE FROM incidents WHERE dev_eui IN (SELECT dev_eui FROM collars WHERE ranch_id = $1) AND ended_at < $2
 """
 

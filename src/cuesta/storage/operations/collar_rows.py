@@ -63,6 +63,7 @@ async def upsert_rows(
                 coalesce($6::jsonb ->> dev_eui, gen_random_uuid()::text)
             FROM json_to_recordset($5) AS new (dev_eui text, herd_id text, key text, animal_id text)
             ON CONFLICT (dev_eui) DO UPDATE SET revision = $3, retired_at = NULL, replaced_by = NULL,
+                stolen_at = NULL,
                 key = coalesce(excluded.key, c.key), animal_key = excluded.animal_key,
                 former_keys = CASE
                     WHEN excluded.key <> coalesce(c.key, '')

@@ -4,6 +4,9 @@ import { translate } from "./i18n.js";
 
 export const EVENT_TYPES = {
   animal_outside: { tone: "bad", label: translate("An animal escapes") },
+  animal_motionless: { tone: "bad", label: translate("An animal has stopped moving") },
+  pulse_limit_reached: { tone: "bad", label: translate("A collar reaches its pulse limit") },
+  many_pulses: { tone: "waiting", label: translate("An animal gets many pulses") },
   animal_unfenced: { tone: "bad", label: translate("No fence holds an animal") },
   ranch_released: { tone: "bad", label: translate("Emergency release") },
   animal_not_entered: { tone: "waiting", label: translate("An animal has not entered its fence") },

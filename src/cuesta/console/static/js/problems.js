@@ -39,6 +39,9 @@ const PROBLEMS = {
   invitation_expired: () => translate("This invitation has expired. Ask for a new one."),
   person_change: (parameters) =>
     translate("This device is now signed in as {current_name}. Open the link again.", parameters),
+  too_many_days: () => translate("That is too much data. Choose one herd, or fewer days."),
+  too_many_collars: () => translate("Too many collars match. Add a filter."),
+  not_stolen: describeConflict,
   reserved_name: (parameters) => translate("The name {name} is reserved. Choose another.", parameters),
   forbidden: () => translate("Your role does not allow this."),
   not_found: () => translate("This no longer exists. Someone may have removed it."),

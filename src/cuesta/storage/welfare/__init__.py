@@ -1,0 +1,1 @@
+"""The cues and pulses of each animal and day, and the alerts about an animal's welfare."""
