@@ -24,7 +24,7 @@ from tests.support.bench import (
     allocate_loopback_hosts,
     run_bench,
     run_cuesta,
-    run_in_background,
+    run_hosts,
     run_worker,
 )
 
@@ -44,14 +44,6 @@ def connect_worker(host, token=WORKER_TOKEN):
     return RemoteHost(host, DEFAULT_WORKER_PORT, create_tls_context(token, is_server=False))
 
 
-async def wait_for_manifest(directory, process):
-    async def has_manifest():
-        assert process.returncode is None, await process.stderr.read()
-        return (directory / "cluster.json").exists()
-
-    await wait_until(f"{directory} is ready", has_manifest)
-
-
 async def test_a_prepared_cluster_on_four_hosts_gives_one_report(tmp_path):
     hosts = allocate_loopback_hosts(4)
     layout_path, spec_path = tmp_path / "layout.toml", tmp_path / "spec.json"
@@ -60,15 +52,7 @@ async def test_a_prepared_cluster_on_four_hosts_gives_one_report(tmp_path):
     assert await run_cuesta(*prepare, f"--output={spec_path}") == (0, "")
     spec_option = f"--spec={spec_path}"
     async with contextlib.AsyncExitStack() as stack:
-        processes = {}
-        for host in hosts:
-            options = f"--host={host}", f"--data-dir={tmp_path / host}"
-            processes[host] = await stack.enter_async_context(
-                run_in_background("cluster", "up", spec_option, *options)
-            )
-            await stack.enter_async_context(run_worker(host, options[1]))
-        for host, process in processes.items():
-            await wait_for_manifest(tmp_path / host, process)
+        await stack.enter_async_context(run_hosts(spec_path, hosts, tmp_path))
 
         fleet = "--collars=850", "--ranches-per-cell=1", NO_DOWNLINK_LIMIT
         status, report = await run_bench(spec_option, *fleet, load=["--rate=250", "--duration=8"])
@@ -105,6 +89,7 @@ async def test_a_prepared_cluster_on_four_hosts_gives_one_report(tmp_path):
     status, message = await run_cuesta(*prepare, f"--output={spec_path}")
     assert "has the secrets of a cluster" in message
     await run_cuesta(*prepare, f"--output={tmp_path / 'other.json'}")
+    options = f"--host={hosts[-1]}", f"--data-dir={tmp_path / hosts[-1]}"
     status, message = await run_cuesta("cluster", "up", f"--spec={tmp_path / 'other.json'}", *options)
     assert "belongs to another cluster" in message
 

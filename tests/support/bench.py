@@ -7,6 +7,8 @@ import os
 import random
 import sys
 
+from cuesta.cluster.tasks import wait_until
+
 WORKER_TOKEN = "a-token-of-thirty-two-characters"
 
 
@@ -54,3 +56,27 @@ async def run_worker(host, *options):
     async with run_in_background("bench-worker", f"--host={host}", *options) as process:
         assert b"listens" in await process.stderr.readline()
         yield process
+
+
+async def wait_for_manifest(directory, process):
+    async def has_manifest():
+        assert process.returncode is None, await process.stderr.read()
+        return (directory / "cluster.json").exists()
+
+    await wait_until(f"{directory} is ready", has_manifest)
+
+
+@contextlib.asynccontextmanager
+async def run_hosts(spec_path, hosts, directory):
+    """Run each host's services and its worker. Yield the processes of `cuesta cluster up`, by host."""
+    async with contextlib.AsyncExitStack() as stack:
+        processes = {}
+        for host in hosts:
+            options = f"--host={host}", f"--data-dir={directory / host}"
+            processes[host] = await stack.enter_async_context(
+                run_in_background("cluster", "up", f"--spec={spec_path}", *options)
+            )
+            await stack.enter_async_context(run_worker(host, options[1]))
+        for host, process in processes.items():
+            await wait_for_manifest(directory / host, process)
+        yield processes

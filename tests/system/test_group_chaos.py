@@ -2,7 +2,7 @@
 
 from cuesta.checker.events import Theft
 from cuesta.checker.history import read_history
-from cuesta.simulator.run.simulation import HISTORY_FILENAME
+from cuesta.simulator.run.output import HISTORY_FILENAME
 from tests.support.simulation import assert_success, run_scenario
 
 OVERRIDES = [

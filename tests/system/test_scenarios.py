@@ -7,7 +7,7 @@ import pytest
 from cuesta.checker.events import GatewayLog
 from cuesta.checker.history import read_history
 from cuesta.lorawan.regions import EU868
-from cuesta.simulator.run.simulation import HISTORY_FILENAME
+from cuesta.simulator.run.output import HISTORY_FILENAME
 from tests.support.simulation import assert_success, run_scenario
 
 CHIRPSTACK = ["network_server.dialect=chirpstack", "network_server.retry_delays_s=[]"]

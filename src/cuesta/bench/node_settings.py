@@ -7,7 +7,7 @@ import json
 from urllib.parse import urlsplit
 
 from cuesta.bench.plan import Traffic, format_ranch_prefix
-from cuesta.simulator.run.gateway_broker import format_broker_url
+from cuesta.simulator.run.gateway_broker import format_broker_url, get_broker_address
 
 KEY_VARIABLE = "CUESTA_NETWORK_SERVER_KEY"
 FLEET_KEY_VARIABLE = "CUESTA_FLEET_KEY"
@@ -32,11 +32,6 @@ def build_node_environment(
 
 def list_broker_urls(queue_urls: list[str], key: str) -> list[str]:
     return [format_broker_url(key, *get_broker_address(parse_address(url))) for url in queue_urls]
-
-
-def get_broker_address(queue_address: tuple[str, int]) -> tuple[str, int]:
-    host, port = queue_address
-    return host, port and port + 1
 
 
 def parse_address(url: str) -> tuple[str, int]:

@@ -32,6 +32,10 @@ class Footer(_Record, frozen=True):
     event_count: int
 
 
+class SegmentBoundary(_Record, frozen=True):
+    """No ranch has events on both sides, so the checker can forget those before it."""
+
+
 class _RanchEvent(_Record, frozen=True):
     time: float
     ranch_id: str

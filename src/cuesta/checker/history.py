@@ -1,7 +1,7 @@
 """The history file: gzip-compressed JSON Lines with a header, the events, and a footer that counts them.
 
 The events of one ranch are in time order. Ranches are independent, so each recording process writes its own
-segment, and the file is the concatenation of those gzip members.
+segment, and the file is the concatenation of those gzip members, with a boundary between each two.
 """
 
 import gzip
@@ -9,11 +9,15 @@ import io
 import shutil
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import groupby
 from pathlib import Path
+from typing import cast
 
 import msgspec
 
-from cuesta.checker.events import FORMAT_VERSION, Event, Footer, Header, HistoryError
+from cuesta.checker.events import FORMAT_VERSION, Event, Footer, Header, HistoryError, SegmentBoundary
+
+_Record = Header | Event | SegmentBoundary | Footer
 
 _BUFFER_BYTES = 1 << 16  # Compressing one buffer blocks the recorder for less than a millisecond.
 _COMPRESSION_LEVEL = 1
@@ -57,7 +61,9 @@ def write_history(path: Path, scenario: str, seed: int, segments: Sequence[Segme
     """Join `segments` into a history file."""
     with path.open("wb") as output:
         output.write(_compress_line(Header(FORMAT_VERSION, scenario, seed)))
-        for segment in segments:
+        for index, segment in enumerate(segments):
+            if index:
+                output.write(_compress_line(SegmentBoundary()))
             with segment.path.open("rb") as source:
                 shutil.copyfileobj(source, output)
         output.write(_compress_line(Footer(sum(segment.event_count for segment in segments))))
@@ -65,19 +71,39 @@ def write_history(path: Path, scenario: str, seed: int, segments: Sequence[Segme
 
 def read_history(path: Path) -> Iterator[Event]:
     """Yield the events of a history file, and raise `HistoryError` unless the file is complete."""
+    return (record for record in _read_records(path) if not isinstance(record, SegmentBoundary))
+
+
+def read_segments(path: Path) -> Iterator[Iterator[Event]]:
+    """Like `read_history`, but divide the events at each boundary. Consume the segments in order."""
+    for is_boundary, records in groupby(_read_records(path), lambda each: type(each) is SegmentBoundary):
+        if not is_boundary:
+            yield cast(Iterator[Event], records)
+
+
+def read_segment(path: Path) -> Iterator[Event]:
+    """Yield the events that a `SegmentWriter` has written."""
+    return cast(Iterator[Event], _read_lines(path))
+
+
+def _read_records(path: Path) -> Iterator[Event | SegmentBoundary]:
+    return _strip_framing(_read_lines(path))
+
+
+def _read_lines(path: Path) -> Iterator[_Record]:
     try:
         with gzip.GzipFile(path) as compressed, io.BufferedReader(compressed, _BUFFER_BYTES) as file:
-            yield from _strip_framing(_decode_lines(iter(lambda: file.readline(_MAX_LINE_BYTES), b"")))
+            yield from _decode_lines(iter(lambda: file.readline(_MAX_LINE_BYTES), b""))
     except (OSError, EOFError, zlib.error) as error:
         raise HistoryError(f"cannot read {path} as a gzip file: {error}") from error
 
 
-def _compress_line(record: Header | Footer) -> bytes:
+def _compress_line(record: Header | SegmentBoundary | Footer) -> bytes:
     return gzip.compress(msgspec.json.encode(record) + b"\n")
 
 
-def _decode_lines(lines: Iterable[bytes]) -> Iterator[Header | Event | Footer]:
-    decoder: msgspec.json.Decoder[Header | Event | Footer] = msgspec.json.Decoder(Header | Event | Footer)
+def _decode_lines(lines: Iterable[bytes]) -> Iterator[_Record]:
+    decoder: msgspec.json.Decoder[_Record] = msgspec.json.Decoder(_Record)
     for line_number, line in enumerate(lines, start=1):
         try:
             yield decoder.decode(line)
@@ -85,11 +111,12 @@ def _decode_lines(lines: Iterable[bytes]) -> Iterator[Header | Event | Footer]:
             raise HistoryError(f"line {line_number} is not a history record: {error}") from error
 
 
-def _strip_framing(records: Iterator[Header | Event | Footer]) -> Iterator[Event]:
+def _strip_framing(records: Iterator[_Record]) -> Iterator[Event | SegmentBoundary]:
     header = next(records, None)
     if not isinstance(header, Header) or header.format_version != FORMAT_VERSION:
         raise HistoryError(f"the first line is not a Header with format_version {FORMAT_VERSION}")
-    for event_count, record in enumerate(records):
+    event_count = 0
+    for record in records:
         if isinstance(record, Header):
             raise HistoryError("the history has a second Header")
         if isinstance(record, Footer):
@@ -100,5 +127,6 @@ def _strip_framing(records: Iterator[Header | Event | Footer]) -> Iterator[Event
             if next(records, None) is not None:
                 raise HistoryError("the history continues after its Footer")
             return
+        event_count += not isinstance(record, SegmentBoundary)
         yield record
     raise HistoryError("the history is truncated: it has no Footer")

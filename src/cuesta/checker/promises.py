@@ -1,6 +1,6 @@
 """Runs the checks of all promises."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from cuesta.checker.airtime import check_airtime
@@ -8,7 +8,7 @@ from cuesta.checker.backpressure import check_backpressure
 from cuesta.checker.containment.replay import check_containment
 from cuesta.checker.convergence import check_convergence
 from cuesta.checker.durability import check_durability
-from cuesta.checker.events import Event, Violation
+from cuesta.checker.events import Event, HistoryError, RanchCreation, Violation
 from cuesta.checker.index import index_events
 from cuesta.checker.intent import check_intent
 from cuesta.checker.radio_use import check_radio_use
@@ -39,6 +39,31 @@ def check_history(history: Iterable[Event]) -> Verdict:
     results = [check_containment(ranch) for ranch in ranches]
     violations += [violation for result in results for violation in result.violations]
     return Verdict(violations, sum(result.unannounced_unfenced_s for result in results))
+
+
+def check_segments(segments: Iterable[Iterable[Event]]) -> Verdict:
+    """Like `check_history`, but with only one segment in memory at a time."""
+    ranch_ids: set[str] = set()
+
+    def refuse_repeated_ranches(segment: Iterable[Event]) -> Iterator[Event]:
+        for event in segment:
+            if type(event) is RanchCreation:
+                if event.ranch_id in ranch_ids:
+                    raise HistoryError(f"ranch {event.ranch_id} has a second RanchCreation")
+                ranch_ids.add(event.ranch_id)
+            yield event
+
+    verdicts = [check_history(refuse_repeated_ranches(segment)) for segment in segments]
+    return merge_verdicts(verdicts) if verdicts else check_history(())
+
+
+def merge_verdicts(verdicts: Sequence[Verdict]) -> Verdict:
+    """Every promise concerns one ranch, so the verdicts of disjoint sets of ranches add up."""
+    violations = (violation for verdict in verdicts for violation in verdict.violations)
+    return Verdict(
+        sorted(violations, key=lambda violation: violation.promise),
+        sum(verdict.unannounced_unfenced_animal_s for verdict in verdicts),
+    )
 
 
 def find_violations(history: Iterable[Event]) -> list[Violation]:

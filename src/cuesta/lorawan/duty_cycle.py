@@ -96,6 +96,11 @@ class TransmitBudget:
         # These are the sorted expiry times of the latest `max_per_minute` frames.
         self._minute_expiry_times_s: list[float] = []
 
+    def set_max_per_minute(self, max_per_minute: int) -> None:
+        """The frames that are already recorded do not count against the new limit."""
+        self._max_per_minute = max_per_minute
+        self._minute_expiry_times_s.clear()
+
     def can_transmit(self, start_s: float, airtime_s: float, frequency_hz: int, ceiling: float = 1.0) -> bool:
         return self.get_earliest_start(start_s, airtime_s, frequency_hz, ceiling) == start_s
 

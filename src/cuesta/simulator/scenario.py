@@ -16,6 +16,10 @@ from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 # This is the number of earlier fences that a herd needs, by shape.
 REQUIRED_FENCE_COUNTS = {"new": 0, "rotate": 0, "release": 0, "strip": 1, "redraw": 1, "return": 2}
 
+DEFAULT_NODE_COUNT = 3
+MAX_NODE_COUNT = 16
+MIN_FAST_WARMUP_S = 600  # The first set-ups follow the first reports by 330 s.
+
 # Every float has an upper bound, which also refuses TOML's inf and nan.
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 Seconds = Annotated[float, Meta(ge=0, le=1e8)]
@@ -49,7 +53,7 @@ class _Table(Struct, frozen=True, forbid_unknown_fields=True):
 
 class FleetSettings(_Table, frozen=True):
     ranch_count: Annotated[int, Meta(ge=1, le=10_000)] = 140
-    collar_count: Annotated[int, Meta(ge=1, le=2_000_000)] = 60_000
+    collar_count: Annotated[int, Meta(ge=1, le=5_000_000)] = 60_000
     gateway_count: Annotated[int, Meta(ge=1, le=50_000)] = 420
     ranch_size_sigma: Annotated[float, Meta(ge=0, le=5)] = 0.7
     gateway_allocation: Literal["proportional", "equal"] = "proportional"
@@ -240,10 +244,13 @@ class NetworkMoveSettings(_Table, frozen=True):
 
 
 class BackendSettings(_Table, frozen=True):
-    node_count: Annotated[int, Meta(ge=1, le=16)] = 3
+    node_count: Annotated[int, Meta(ge=1, le=MAX_NODE_COUNT)] | None = None  # None lets the run select it.
     database_node_count: Literal[1, 3] = 1
     ranch_queue_limit: Annotated[int, Meta(ge=1)] | None = None
     configure_downlink_limit: bool = True
+
+    def get_node_count(self) -> int:
+        return self.node_count or DEFAULT_NODE_COUNT
 
 
 class EditWave(_Table, frozen=True):
@@ -297,6 +304,7 @@ class Scenario(_Table, frozen=True):
     seed: Annotated[int, Meta(ge=0)] = 1
     max_duration_s: PositiveSeconds = 43_200.0
     warmup_s: Seconds = 0.0
+    fast_warmup: bool = False
     fleet: FleetSettings = field(default_factory=FleetSettings)
     radio: RadioSettings = field(default_factory=RadioSettings)
     collar: CollarSettings = field(default_factory=CollarSettings)
@@ -315,6 +323,10 @@ class Scenario(_Table, frozen=True):
             )
         if move := self.network_move:
             self._check_time("the end of network_move", move.at_s + move.spread_s)
+        if self.fast_warmup and (self.warmup_s < MIN_FAST_WARMUP_S or self.network_move):
+            raise ValueError(
+                f"fast_warmup requires a warmup_s of at least {MIN_FAST_WARMUP_S}, and no network_move"
+            )
         lead_s = self.fleet.regrouping_lead_s
         for key in ("split_herds", "regrouped_fraction"):
             if getattr(self.fleet, key) and self.warmup_s < lead_s:
@@ -360,8 +372,8 @@ class Scenario(_Table, frozen=True):
         if fault.network and fault.network not in self.list_network_ids():
             raise ValueError(f"faults[{index}]: the scenario has no network {fault.network!r}")
         target_count = {
-            "backend": self.backend.node_count,
-            "machine": self.backend.node_count,
+            "backend": self.backend.get_node_count(),
+            "machine": self.backend.get_node_count(),
             "database_primary": 1,
             "database_replica": self.backend.database_node_count - 1,
             "network_server": 1,

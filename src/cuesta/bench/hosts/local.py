@@ -9,9 +9,9 @@ from cuesta.bench.generator import Generator
 from cuesta.bench.group_generator import GroupGenerator
 from cuesta.bench.hosts import messages
 from cuesta.bench.hosts.messages import Reply, Step
-from cuesta.bench.node_settings import get_broker_address
 from cuesta.simulator.measurement.intervals import GENERATOR_ROLE
 from cuesta.simulator.measurement.machine import MachineMonitor
+from cuesta.simulator.run.gateway_broker import get_broker_address
 from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.run.worker_process import WorkerPool, start_worker_pool
 

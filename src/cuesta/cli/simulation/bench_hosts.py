@@ -1,4 +1,4 @@
-"""`cuesta bench-worker`, and the options with which `cuesta bench` finds a cluster on other hosts."""
+"""`cuesta bench-worker`, and the options with which `cuesta bench` and `simulate` find a running cluster."""
 
 import asyncio
 import os
@@ -6,11 +6,13 @@ import re
 import signal
 import ssl
 from collections.abc import Mapping
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
 import typer
 import uvloop
+from msgspec import structs
 
 from cuesta.bench import node_settings
 from cuesta.bench.hosts.local import LocalHost
@@ -22,9 +24,13 @@ from cuesta.cli.common.output import stderr
 from cuesta.cluster.spec import MAX_GENERATOR_COUNT, ClusterSpec
 from cuesta.integrations.dialect import validate_base_url
 from cuesta.service.settings import parse_key
-from cuesta.simulator.hosts.connection import DEFAULT_WORKER_PORT, serve_worker
+from cuesta.simulator.hosts.connection import DEFAULT_WORKER_PORT, WorkerAddress, serve_worker
+from cuesta.simulator.hosts.coordinator import Deployment
+from cuesta.simulator.hosts.session import SimulationSession
+from cuesta.simulator.hosts.steps import SIMULATION_SERVICE
 from cuesta.simulator.hosts.tls import create_tls_context
 from cuesta.simulator.measurement.machine import MachineMonitor
+from cuesta.simulator.run.access import BackendAccess
 
 TOKEN_VARIABLE = "CUESTA_BENCH_TOKEN"
 _REQUIRED_VARIABLES = "CUESTA_ADMIN_TOKEN", "CUESTA_WEBHOOK_TOKEN", node_settings.KEY_VARIABLE
@@ -43,9 +49,9 @@ def run_worker(
         ),
     ] = None,
 ) -> None:
-    """Measure this host for `cuesta bench`, and run its load generators, until SIGINT or SIGTERM.
+    """Measure this host for `cuesta bench` and `simulate`, and run their load, until SIGINT or SIGTERM.
 
-    Set CUESTA_BENCH_TOKEN to the same random secret here and for `cuesta bench`.
+    Set CUESTA_BENCH_TOKEN to the same random secret here and for those commands.
     """
     tls_context = _load_tls_context(is_server=True)
     try:
@@ -58,7 +64,9 @@ async def _serve_until_signal(monitor: MachineMonitor, port: int, tls_context: s
     stop = asyncio.Event()
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop.set)
-    async with serve_worker(monitor, port, tls_context, {BENCH_SERVICE: LocalHost}):
+    async with serve_worker(
+        monitor, port, tls_context, {BENCH_SERVICE: LocalHost, SIMULATION_SERVICE: SimulationSession}
+    ):
         stderr.print(f"The worker listens on {monitor.host}:{port}.")
         await stop.wait()
 
@@ -81,8 +89,7 @@ def parse_url_setup(
 
 
 def parse_spec_setup(spec: ClusterSpec, traffic: Traffic, workers: list[str]) -> RemoteSetup:
-    """Every host has a worker, on the default port unless `workers` names another."""
-    layout, environment = spec.layout, spec.layout.environment
+    environment = spec.layout.environment
     for option, variable, value in [
         ("--dialect", node_settings.DIALECT_VARIABLE, traffic.dialect.value),
         (
@@ -95,6 +102,36 @@ def parse_spec_setup(spec: ClusterSpec, traffic: Traffic, workers: list[str]) ->
             raise CommandError(f"the cluster was prepared for {option} {environment[variable]}, not {value}")
     if traffic.needs_broker and environment[node_settings.BROKER_VARIABLE] == "{}":
         raise CommandError("--group-fraction requires a cluster that was prepared with --groups")
+    return _convert_spec(spec, workers)
+
+
+def build_deployment(setup: RemoteSetup, console_count: int) -> Deployment:
+    """Describe the cluster to the simulator, whose status readers then ask the load balancers."""
+    if setup.fleet_key is None:
+        raise CommandError(
+            f"--url requires {node_settings.FLEET_KEY_VARIABLE}, from which collars get their keys"
+        )
+    tls_context, target = setup.worker_tls_context or _load_tls_context(is_server=False), setup.target
+    ports = {host: DEFAULT_WORKER_PORT for host, _ in setup.queue_addresses} | setup.worker_ports
+    workers = {host: WorkerAddress(host, port, tls_context) for host, port in ports.items()}
+    tokens = target.admin_token, target.webhook_token
+    access = BackendAccess(target.urls, "", target.urls, None, *tokens, setup.fleet_key)
+    return Deployment(
+        access, target.webhook_urls, setup.queue_addresses, workers, setup.database_url, console_count
+    )
+
+
+def parse_spec_deployment(spec: ClusterSpec, workers: list[str], console_count: int) -> Deployment:
+    deployment = build_deployment(_convert_spec(spec, workers), console_count)
+    addresses = spec.layout.list_addresses("backend")
+    node_urls = [f"https://{addresses[index]}" for index in spec.layout.list_api_node_indexes()]
+    access = structs.replace(deployment.access, node_urls=node_urls, node_authority=spec.identity.authority)
+    return replace(deployment, access=access)
+
+
+def _convert_spec(spec: ClusterSpec, workers: list[str]) -> RemoteSetup:
+    """Every host has a worker, on the default port unless `workers` names another."""
+    layout, environment = spec.layout, spec.layout.environment
     api_urls, webhook_urls = (
         [f"http://{address}" for address in layout.list_addresses(kind)] for kind in ("nginx", "ingress")
     )

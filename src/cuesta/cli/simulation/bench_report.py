@@ -3,6 +3,7 @@
 from cuesta.bench.report import BenchReport, PhaseReport
 from cuesta.cli.common.output import print_table, stdout
 from cuesta.simulator.measurement.database import DatabaseReport
+from cuesta.simulator.measurement.disruptions import Disruption
 from cuesta.simulator.measurement.intervals import NODE_ROLE, MachineReport, get_role
 
 LISTED_WAIT_COUNT = 8
@@ -23,11 +24,7 @@ _MACHINE_COLUMNS = (
 def print_report(report: BenchReport) -> None:
     for phase in report.phases:
         _print_phase(phase)
-    for disruption in report.disruptions:
-        print(
-            f"{disruption.operation.capitalize()}s were slow or failed from second {disruption.start_s} "
-            f"to {disruption.end_s}; {disruption.failure_count:,} failed."
-        )
+    print_disruptions(report.disruptions)
     if report.backlog_end_s is not None:
         print(f"The last webhook of the backlog was sent by second {report.backlog_end_s}.")
     for status, count in sorted(report.failure_statuses.items()):
@@ -41,6 +38,14 @@ def print_report(report: BenchReport) -> None:
     if report.is_verified:
         correct_count = report.collar_count - len(report.violations)
         print(f"Final state correct for {correct_count:,} of {report.collar_count:,} collars.")
+
+
+def print_disruptions(disruptions: list[Disruption]) -> None:
+    for disruption in disruptions:
+        print(
+            f"{disruption.operation.capitalize()}s were slow or failed from second {disruption.start_s} "
+            f"to {disruption.end_s}; {disruption.failure_count:,} failed."
+        )
 
 
 def _print_phase(phase: PhaseReport) -> None:

@@ -1,4 +1,4 @@
-"""``cuesta simulate``: run a scenario against a new local cluster."""
+"""``cuesta simulate``: run a scenario against a new local cluster, or against a running one."""
 
 import asyncio
 import contextlib
@@ -15,8 +15,12 @@ from rich.progress import Progress
 from cuesta.checker.events import Violation
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.common.output import create_progress, print_table, stdout
+from cuesta.cli.operations.cluster import load_spec
+from cuesta.cli.simulation.bench_hosts import build_deployment, parse_spec_deployment, parse_url_setup
+from cuesta.cli.simulation.bench_report import print_disruptions
 from cuesta.cli.simulation.check import print_violations
 from cuesta.reconciler.settings import DeliverySettings, EncodingName, SchedulerName
+from cuesta.simulator.hosts.coordinator import simulate_on_hosts
 from cuesta.simulator.report.model import Report
 from cuesta.simulator.report.writer import format_duration
 from cuesta.simulator.run.errors import SimulationError
@@ -26,6 +30,8 @@ from cuesta.simulator.scenario import Scenario, ScenarioError
 from cuesta.simulator.scenario_loading import list_packaged_scenarios, load_scenario
 
 _POLICY = "Delivery policy"
+_CLUSTER = "A running cluster"
+_LISTED_DISRUPTION_COUNT = 20
 # This is the interval between progress lines where there is no terminal to animate a bar.
 _LOG_INTERVAL_S = 30
 
@@ -49,8 +55,9 @@ def simulate_scenario(
     seed: SeedOption = None,
     overrides: OverridesOption = None,
     clock: Annotated[
-        Literal["accelerated", "real-time"], typer.Option(help="An accelerated clock skips idle time.")
-    ] = "accelerated",
+        Literal["accelerated", "real-time"] | None,
+        typer.Option(help="An accelerated clock skips idle time.", show_default="accelerated"),
+    ] = None,
     workers: Annotated[
         int | None, typer.Option(min=1, help="Simulator processes.", show_default="half of the cores")
     ] = None,
@@ -73,9 +80,41 @@ def simulate_scenario(
     large_fragments: Annotated[
         bool, typer.Option(help="Size fragments to the data rate, up to 242 bytes.", rich_help_panel=_POLICY)
     ] = DeliverySettings.large_fragments,
+    spec: Annotated[
+        Path | None,
+        typer.Option(
+            dir_okay=False, help="The cluster of `cuesta cluster prepare`.", rich_help_panel=_CLUSTER
+        ),
+    ] = None,
+    urls: Annotated[
+        list[str] | None, typer.Option("--url", help="A load balancer. Repeatable.", rich_help_panel=_CLUSTER)
+    ] = None,
+    webhook_urls: Annotated[
+        list[str] | None,
+        typer.Option("--webhook-url", help="An ingress. Repeatable.", rich_help_panel=_CLUSTER),
+    ] = None,
+    queue_urls: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--queue-url", help="Where one simulator process listens. Repeatable.", rich_help_panel=_CLUSTER
+        ),
+    ] = None,
+    host_workers: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--worker",
+            metavar="HOST[:PORT]",
+            help="A `cuesta bench-worker`. Repeatable.",
+            rich_help_panel=_CLUSTER,
+        ),
+    ] = None,
+    consoles: Annotated[
+        int, typer.Option(min=0, max=100_000, help="Keep this many consoles open.", rich_help_panel=_CLUSTER)
+    ] = 0,
 ) -> None:
     """Run a scenario against a new local cluster, check its history and write a report.
 
+    With --spec or --url, it runs in real time against that cluster, and its cells on that cluster's workers.
     Exit status 1 means a violation or an unconfirmed reachable collar.
     """
     policy: dict[str, str | bool] = {
@@ -85,11 +124,40 @@ def simulate_scenario(
         "large_fragments": large_fragments,
     }
     options = RunOptions(
-        policy, is_accelerated=clock == "accelerated", worker_count=workers, replays_webhooks=replay
+        policy, is_accelerated=clock != "real-time", worker_count=workers, replays_webhooks=replay
     )
+    simulate: Simulate = run_simulation
+    url_lists = urls or [], webhook_urls or [], queue_urls or []
+    if spec or any(url_lists):
+        if spec and any(url_lists):
+            raise CommandError("--spec replaces --url, --webhook-url and --queue-url")
+        has_policy = any(value != getattr(DeliverySettings, name) for name, value in policy.items())
+        if clock == "accelerated" or workers or replay or has_policy:
+            raise CommandError(
+                "a running cluster takes no --clock accelerated, --workers, --replay or delivery policy"
+            )
+        simulate = _select_cluster(spec, url_lists, host_workers or [], consoles)
+    elif consoles or host_workers:
+        raise CommandError("--consoles and --worker require --spec or --url")
     overrides = [*list_default_overrides(policy), *(overrides or ())]
     with translate_simulator_errors():
-        run_and_print(load_scenario(scenario, overrides, seed), options, output_directory)
+        run_and_print(load_scenario(scenario, overrides, seed), options, output_directory, simulate)
+
+
+def _select_cluster(
+    spec: Path | None,
+    url_lists: tuple[list[str], list[str], list[str]],
+    workers: list[str],
+    console_count: int,
+) -> Simulate:
+    deployment = (
+        parse_spec_deployment(load_spec(spec), workers, console_count)
+        if spec
+        else build_deployment(parse_url_setup(*url_lists, workers), console_count)
+    )
+    return lambda scenario, _, directory, observer: simulate_on_hosts(
+        scenario, deployment, directory, observer
+    )
 
 
 @contextlib.contextmanager
@@ -139,6 +207,28 @@ class _ProgressObserver:
         )
 
 
+def _print_periods(report: Report) -> None:
+    stdout.print()
+    print_table(
+        ["From, s", "Webhooks", "Failed", "p99 ms", "Receipts failed", "Console p99 ms", "Lag p99 ms"],
+        (
+            [
+                period.start_s,
+                f"{(webhooks := period.operations['webhook']).success_count + webhooks.failure_count:,}",
+                f"{webhooks.failure_count:,}",
+                webhooks.p99_ms,
+                f"{period.operations['receipt'].failure_count:,}",
+                period.operations["console"].p99_ms,
+                period.operations["lag"].p99_ms,
+            ]
+            for period in report.periods
+            if period.operations["lag"].success_count
+        ),
+    )
+    worst = sorted(report.disruptions, key=lambda each: each.start_s - each.end_s)[:_LISTED_DISRUPTION_COUNT]
+    print_disruptions(sorted(worst, key=lambda each: each.start_s))
+
+
 def _print_report(report: Report) -> None:
     latencies = {
         "Rollout latency": report.latency_s,
@@ -170,6 +260,8 @@ def _print_report(report: Report) -> None:
                 for fault in report.faults
             ),
         )
+    if report.periods:
+        _print_periods(report)
     confirmed_count = report.assignment_count - report.unconfirmed_count - report.unreachable_count
     stdout.print(
         f"\nAssignments: {confirmed_count:,} confirmed, {report.unconfirmed_count:,} unconfirmed, "

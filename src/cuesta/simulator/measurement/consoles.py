@@ -132,6 +132,7 @@ class Consoles:
         self._opening_slots = asyncio.Semaphore(MAX_OPENING_COUNT)
         self._by_ranch: dict[str, list[Console]] = {}
         self._consoles: list[Console] = []
+        self._samples = Samples()
         self._tasks: list[asyncio.Task[None]] = []
 
     async def open_consoles(self, urls: list[str], token: str, ranch_id: str, count: int) -> None:
@@ -144,6 +145,7 @@ class Consoles:
 
     async def _open_console(self, console: Console, ranch_id: str) -> None:
         async with self._opening_slots:
+            console.samples = self._samples
             self._tasks.append(asyncio.create_task(console.follow_ranch(self._random_generator)))
             try:
                 await asyncio.wait_for(console.has_loaded.wait(), _FIRST_LOAD_TIMEOUT_S)
@@ -159,6 +161,7 @@ class Consoles:
     @contextlib.asynccontextmanager
     async def measure_consoles(self, samples: Samples) -> AsyncIterator[None]:
         """Record in `samples`, and wait after the context until every receipt is shown. Then close all."""
+        self._samples = samples
         for console in self._consoles:
             console.samples = samples
         try:

@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from itertools import pairwise
+from math import inf
 from typing import NamedTuple
 
 from cuesta.simulator.run.errors import SimulationError
@@ -85,14 +86,19 @@ async def wait_for_contacts(url: str) -> None:
 
 async def sample_database(url: str, end_time: float) -> list[DatabaseSample]:
     """Follow the primary until the monotonic `end_time`. While none answers, there are no samples."""
-    samples = []
+    samples: list[DatabaseSample] = []
+    await collect_samples(url, samples, end_time)
+    return samples
+
+
+async def collect_samples(url: str, samples: list[DatabaseSample], end_time: float = inf) -> None:
+    """Append to `samples`, which a caller that cancels the task keeps."""
     async with Database(url, pool_size=1) as database:
         while time.monotonic() < end_time:
             with contextlib.suppress(StoreUnavailableError):
                 [(*counters, activities)] = await database.poll(_SELECT_SAMPLE)
                 samples.append(DatabaseSample(time.monotonic(), Counter(activities), *counters))
             await asyncio.sleep(SAMPLE_INTERVAL_S)
-    return samples
 
 
 def summarize_database(samples: list[DatabaseSample]) -> DatabaseReport | None:

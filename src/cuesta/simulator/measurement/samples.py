@@ -5,7 +5,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 from typing import Literal, get_args
 
-# A `receipt` is an uplink with a new receipt or an escape.
+# A `receipt` is an uplink with a new receipt or an escape. `lag` is the lateness of a simulator's event loop.
 Operation = Literal[
     "webhook",
     "uplink",
@@ -18,8 +18,11 @@ Operation = Literal[
     "group_frame",
     "console",
     "backlog",
+    "lag",
 ]
-OPERATIONS: tuple[Operation, ...] = get_args(Operation)
+OPERATIONS: tuple[Operation, ...] = tuple(
+    name for name in get_args(Operation) if name != "lag"
+)  # The benchmark's.
 
 _BUCKETS_PER_DOUBLING = 32  # A percentile is rounded up by at most 2.2%.
 _FAILED_BUCKET = 10**6  # A failure counts as an infinite latency.

@@ -4,6 +4,10 @@ from typing import Any
 
 from msgspec import Struct
 
+from cuesta.simulator.measurement.database import DatabaseReport
+from cuesta.simulator.measurement.disruptions import Disruption
+from cuesta.simulator.measurement.intervals import MachineReport, ServiceReport
+from cuesta.simulator.measurement.samples import Operation, Summary
 from cuesta.simulator.report.percentiles import Percentiles
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.delay_log import DelayCause
@@ -100,6 +104,18 @@ class Timeline(Struct, frozen=True):
     lost_uplink_counts: dict[LossCause, list[int]]
 
 
+class Period(Struct, frozen=True):
+    """A part of a run on several hosts. A machine is None if it did not answer at either end."""
+
+    name: str
+    start_s: int
+    end_s: int
+    operations: dict[Operation, Summary]
+    machines: dict[str, MachineReport | None]
+    services: dict[str, ServiceReport]
+    database: DatabaseReport | None
+
+
 class Report(Struct, frozen=True):
     assignment_count: int
     unconfirmed_count: int
@@ -145,3 +161,5 @@ class Report(Struct, frozen=True):
     latency_quantiles_s: list[float]  # This list and the next hold the percentiles 1 to 100.
     ideal_latency_quantiles_s: list[float]
     timeline: Timeline
+    periods: list[Period] = []  # Only a run on several hosts has these two.
+    disruptions: list[Disruption] = []

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from functools import partial
 from math import inf
 
 from cuesta.client.api import CuestaClient
@@ -49,6 +50,8 @@ class ConnectedCell:
                 *ranch.unregistered_devices,
             )
         }
+        # An accelerated clock may send the uplink of a collar that awaits no fence this much later.
+        self.max_deferral_s = 0.0
         self._sender = sender
 
     def update_queue(self, request: QueueRequest) -> QueueResponse:
@@ -76,7 +79,15 @@ class ConnectedCell:
         ]
 
     def _handle_output(self, output: Output) -> None:
-        if isinstance(output, Webhook):
+        if not isinstance(output, Webhook):
+            return
+        if (
+            self.max_deferral_s
+            and output.event_type == "uplink"
+            and self.cell.rollout.is_idle(output.dev_eui)
+        ):
+            self.clock.defer_task(partial(self._deliver_webhook, output), self.max_deferral_s)
+        else:
             self.clock.start_task(self._deliver_webhook(output))
 
     async def _deliver_webhook(self, webhook: Webhook) -> None:
@@ -100,6 +111,7 @@ class CellRunner(ConnectedCell):
     ) -> None:
         super().__init__(cell, layout, sender, publish_time)
         self.is_finished = False
+        self.stops_when_converged = True
         self._recorder = recorder
         self._unfinished_ranch_ids: set[str] = set()
         self._are_collars_stopped = False
@@ -138,10 +150,19 @@ class CellRunner(ConnectedCell):
             await self.clock.sleep_until(self.clock.synchronize() + _POLL_INTERVAL_S)
         self._unfinished_ranch_ids.remove(ranch.ranch_id)
 
-    async def run_until(self, until_s: float, limiter: CellLimiter | None) -> None:
+    def is_converged(self) -> bool:
+        return self.cell.is_converged() and not self._unfinished_ranch_ids
+
+    def stop_collars(self) -> None:
+        self._are_collars_stopped = True
+        self.cell.stop_collars()
+
+    async def run_until(
+        self, until_s: float, limiter: CellLimiter | None, wall_origin: float | None = None
+    ) -> None:
         """Run until `until_s` or until completion: in real time, or accelerated under `limiter`."""
         if limiter is None:
-            await self.clock.run_paced(lambda: self.cell.time_s >= until_s or self._check_completion())
+            await self.clock.run_paced(self._check_completion, until_s, wall_origin)
         else:
             await self.clock.run_accelerated(until_s, limiter, self._check_completion)
 
@@ -153,9 +174,8 @@ class CellRunner(ConnectedCell):
 
     def _check_completion(self) -> bool:
         """Stop the collars once the cell has converged, and return whether no webhook remains."""
-        if not self._are_collars_stopped and self.cell.is_converged() and not self._unfinished_ranch_ids:
-            self._are_collars_stopped = True
-            self.cell.stop_collars()
+        if not self._are_collars_stopped and self.stops_when_converged and self.is_converged():
+            self.stop_collars()
         self.is_finished = (
             self._are_collars_stopped and not self.clock.tasks and self.cell.get_next_event_time() == inf
         )

@@ -13,7 +13,8 @@ from cuesta.simulator.run.options import RunOptions
 from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.scenario import Scenario
 
-_INGRESS_WORKER_COUNT = 2  # Together they take more webhooks than the cells can generate.
+_MIN_INGRESS_WORKER_COUNT = 2
+_NODES_PER_INGRESS_WORKER = 2
 
 
 def describe_network(scenario: Scenario) -> dict[str, Any]:
@@ -63,13 +64,15 @@ def configure_cluster(
     }
     config = ClusterConfig(
         data_directory,
-        scenario.backend.node_count,
+        scenario.backend.get_node_count(),
         scenario.backend.database_node_count,
         environment={f"CUESTA_{name.upper()}": str(value) for name, value in settings.items()},
         partitionable=any(fault.action == "partition" for fault in scenario.faults),
         # A replicated cluster is encrypted, as in production.
         is_encrypted=scenario.backend.database_node_count == REPLICATED_NODE_COUNT,
-        ingress_worker_count=_INGRESS_WORKER_COUNT,
+        ingress_worker_count=max(
+            _MIN_INGRESS_WORKER_COUNT, scenario.backend.get_node_count() // _NODES_PER_INGRESS_WORKER
+        ),
     )
     if node_clock:
         config = node_clock.configure_nodes(config)

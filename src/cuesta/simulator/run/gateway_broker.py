@@ -50,6 +50,11 @@ async def serve_gateway_broker(
             writer.close()
 
 
+def get_broker_address(queue_address: tuple[str, int]) -> tuple[str, int]:
+    host, port = queue_address
+    return host, port and port + 1
+
+
 def format_broker_url(password: str, host: str, port: int) -> str:
     return f"mqtt://cuesta:{quote(password, safe='')}@{host}:{port}/simulated"
 

@@ -5,6 +5,7 @@ import random
 import time
 from collections import Counter
 from http import HTTPStatus
+from itertools import accumulate
 
 from cuesta.checker import events
 from cuesta.client.api import CuestaClient
@@ -14,6 +15,7 @@ from cuesta.simulator.run.recorder import Recorder
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.layout import RanchLayout
 
+STATUS_READS_PER_SECOND = 25  # The rate applies on each node, in wall-clock time.
 _RECENT_READ_PROBABILITY = 0.8  # A stale or premature status is most likely just around a change.
 _READ_BACK_SERVER = "load balancer"
 _CONTACT_TIMEOUT_S = 10.0
@@ -31,19 +33,18 @@ async def poll_status(
 ) -> None:
     """Read collars from one node until `stop` is set."""
     retired_dev_euis = {replacement.old_dev_eui for ranch in ranches for replacement in ranch.replacements}
-    all_collars = [
-        (ranch.ranch_id, collar.dev_eui)
-        for ranch in ranches
-        for herd in ranch.herds
-        for collar in herd.collars
-    ]
+    herds = [(ranch.ranch_id, herd.collars) for ranch in ranches for herd in ranch.herds]
+    cumulative_sizes = list(accumulate(len(collars) for _, collars in herds))
     async with CuestaClient(
         node_url, access.admin_token, retry=SINGLE_ATTEMPT, authority=access.node_authority
     ) as client:
         while not stop.is_set():
             await asyncio.sleep(random.expovariate(1 / interval_s))
-            is_recent = recorder.recent_collars and random.random() < _RECENT_READ_PROBABILITY
-            ranch_id, dev_eui = random.choice(recorder.recent_collars if is_recent else all_collars)
+            if recorder.recent_collars and random.random() < _RECENT_READ_PROBABILITY:
+                ranch_id, dev_eui = random.choice(recorder.recent_collars)
+            else:
+                [(ranch_id, collars)] = random.choices(herds, cum_weights=cumulative_sizes)
+                dev_eui = random.choice(collars).dev_eui
             if dev_eui not in retired_dev_euis:
                 await _read_status(client, node_url, recorder, ranch_id, dev_eui)
 

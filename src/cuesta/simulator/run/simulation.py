@@ -8,43 +8,44 @@ import secrets
 import shutil
 import tempfile
 import time
-from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 
-import msgspec
+from msgspec.structs import replace
 
-from cuesta.checker.history import read_history, write_history
-from cuesta.checker.promises import check_history
+from cuesta.checker.history import write_history
+from cuesta.checker.promises import Verdict
 from cuesta.cluster.local import LocalCluster
 from cuesta.domain.network_ids import DEFAULT_NETWORK_ID
 from cuesta.simulator.report.model import FaultResult, Report
-from cuesta.simulator.report.summary import build_report
 from cuesta.simulator.report.writer import write_report
 from cuesta.simulator.run.access import BackendAccess
 from cuesta.simulator.run.deployment import configure_cluster
 from cuesta.simulator.run.errors import translate_errors
 from cuesta.simulator.run.faults import FaultInjector
 from cuesta.simulator.run.options import RunObserver, RunOptions
+from cuesta.simulator.run.output import prepare_history_path, summarize_run
 from cuesta.simulator.run.probes import Probes
 from cuesta.simulator.run.queue_api import serve_queue_api
+from cuesta.simulator.run.readers import STATUS_READS_PER_SECOND
 from cuesta.simulator.run.shared_clock import SharedClock
+from cuesta.simulator.run.shares import count_assignments, count_collars, divide_fleet
 from cuesta.simulator.run.timeline import Timeline
-from cuesta.simulator.run.worker import Worker, WorkerPlan, WorkerResult
+from cuesta.simulator.run.worker import FAST_WARMUP_END_S, Worker, WorkerPlan, WorkerResult
 from cuesta.simulator.run.worker_process import WorkerPool, start_worker_pool
-from cuesta.simulator.scenario import Scenario
+from cuesta.simulator.scenario import DEFAULT_NODE_COUNT, MAX_NODE_COUNT, Scenario
 from cuesta.simulator.world.edit_plan import plan_edits
-from cuesta.simulator.world.layout import CellLayout, build_layout
+from cuesta.simulator.world.layout import build_layout
 
-HISTORY_FILENAME = "history.jsonl.gz"
-
-_STATUS_READS_PER_SECOND = 25  # The rate applies on each node, in wall-clock time.
 _PROGRESS_INTERVAL_S = 0.5
 _MAX_SETUP_S_PER_COLLAR = 1e-4
 # This keeps a node busy, with a queueing delay of a few milliseconds against enqueue deadlines of 100 ms or
 # more.
 _CONCURRENT_CELLS_PER_NODE = 16
+_MAX_LEAD_S = 600.0  # Small cells that ran further ahead would only delay the largest, which ends the run.
+_WORKERS_PER_NODE = 2
+_MIN_COLLARS_PER_NODE = 5000
 _MAX_RANCH_URL_COUNT = 2000  # Linux limits a variable to 128 KiB, so a larger fleet uses stored networks.
 
 
@@ -53,46 +54,32 @@ async def run_simulation(
 ) -> Report:
     """Run `scenario` on a new cluster, and write the report, the history and the cluster's logs."""
     started_at = time.monotonic()
+    history_path = prepare_history_path(output_directory)
     simulation = _Simulation(scenario, options, observer)
-    history_path = output_directory / HISTORY_FILENAME
-    _prepare_output(history_path)
     with tempfile.TemporaryDirectory(prefix="cuesta-") as scratch_directory, translate_errors():
-        results, faults = await simulation.run_processes(Path(scratch_directory), output_directory / "logs")
-        write_history(history_path, scenario.name, scenario.seed, [result.segment for result in results])
-    observer.show_message(f"Checking {sum(result.segment.event_count for result in results):,} events")
-    verdict = check_history(read_history(history_path))
-    report = build_report(
-        scenario,
-        [cell for result in results for cell in result.cells],
-        faults=faults,
-        violations=msgspec.to_builtins(verdict.violations),
-        unannounced_unfenced_animal_s=verdict.unannounced_unfenced_animal_s,
-        wall_time_s=time.monotonic() - started_at,
-        settings={**options.policy, "clock": "accelerated" if options.is_accelerated else "real-time"},
-    )
+        results, verdicts, faults = await simulation.run_processes(Path(scratch_directory), history_path)
+    cells = [cell for result in results for cell in result.cells]
+    settings = {**options.policy, "clock": "accelerated" if options.is_accelerated else "real-time"}
+    report = summarize_run(scenario, cells, verdicts, settings, started_at, faults)
     write_report(report, output_directory)
     return report
 
 
-def _prepare_output(history_path: Path) -> None:
-    """Fail before the run, and not after it, if its results cannot be written."""
-    history_path.parent.mkdir(parents=True, exist_ok=True)
-    history_path.touch()
-
-
 class _Simulation:
     def __init__(self, scenario: Scenario, options: RunOptions, observer: RunObserver) -> None:
-        self._scenario = scenario
         self._options = options
         self._observer = observer
         self._layouts = build_layout(scenario)
-        self._edits = plan_edits(scenario)
-        self._probes = Probes(scenario)
+        self._edits = plan_edits(scenario, self._layouts)
+        self._worker_count = options.worker_count or len(os.sched_getaffinity(0)) // 2
+        self.node_count = scenario.backend.node_count or self._select_node_count(scenario)
+        self._scenario = replace(scenario, backend=replace(scenario.backend, node_count=self.node_count))
+        self._probes = Probes(self._scenario)
         self._queue_api_key = options.real_server.key if options.real_server else secrets.token_hex(16)
 
     async def run_processes(
-        self, scratch_directory: Path, log_directory: Path
-    ) -> tuple[list[WorkerResult], list[FaultResult]]:
+        self, scratch_directory: Path, history_path: Path
+    ) -> tuple[list[WorkerResult], list[Verdict], list[FaultResult]]:
         scenario, key = self._scenario, self._queue_api_key
         node_clock = SharedClock(scratch_directory / "clock") if self._options.is_accelerated else None
         plans = self._plan_workers(scratch_directory, node_clock)
@@ -116,8 +103,16 @@ class _Simulation:
                 node_clock,
                 broker_urls,
             )
-            stack.callback(_copy_logs, scratch_directory / "logs", log_directory)
-            return await self._run_scenario(await stack.enter_async_context(LocalCluster(config)), workers)
+            stack.callback(_copy_logs, scratch_directory / "logs", history_path.with_name("logs"))
+            cluster = await stack.enter_async_context(LocalCluster(config))
+            results, faults = await self._run_scenario(cluster, workers)
+            segments = [result.segment for result in results]
+            write_history(history_path, scenario.name, scenario.seed, segments)
+            self._observer.show_message(f"Checking {sum(each.event_count for each in segments):,} events")
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(cluster.stop())
+                verdicts = await workers.call_all(Worker.check_segment)
+            return results, verdicts, faults
 
     async def _run_scenario(
         self, cluster: LocalCluster, workers: WorkerPool[Worker]
@@ -125,7 +120,7 @@ class _Simulation:
         scenario = self._scenario
         access = BackendAccess.from_cluster(cluster)
         injector = FaultInjector(scenario, self._layouts, cluster, workers, self._probes)
-        collar_count = sum(map(_count_collars, self._layouts))
+        collar_count = count_collars(self._layouts)
         self._observer.show_message(f"Registering {collar_count:,} collars")
         await workers.call_all(Worker.register_ranches, access)
         if scenario.faults:
@@ -137,85 +132,77 @@ class _Simulation:
         if not self._options.is_accelerated:
             # The cells then agree with the nodes' system clock.
             await asyncio.sleep(epoch - scenario.warmup_s - time.time())
-        if self._options.pause:
-            pause_s, callback = self._options.pause
-            await workers.call_all(Worker.run_until, pause_s, is_accelerated=self._options.is_accelerated)
-            await callback(access)
-        timeline = Timeline(
-            scenario, self._options.is_accelerated, access, workers, injector, self._probes, self._observer
-        )
         async with asyncio.TaskGroup() as tasks:
-            run = tasks.create_task(timeline.run_to_end())
+            run = tasks.create_task(self._run_cells(access, workers, injector))
             await self._show_progress(workers, run)
         self._observer.show_message("Reading back every edit and collar")
         return await workers.call_all(Worker.finish, access), run.result()
 
+    async def _run_cells(
+        self, access: BackendAccess, workers: WorkerPool[Worker], injector: FaultInjector
+    ) -> list[FaultResult]:
+        scenario, is_accelerated = self._scenario, self._options.is_accelerated
+        if scenario.fast_warmup:
+            await workers.call_all(Worker.run_until, FAST_WARMUP_END_S, is_accelerated=is_accelerated)
+            await workers.call_all(Worker.end_fast_warmup, access)
+        if self._options.pause:
+            pause_s, callback = self._options.pause
+            await workers.call_all(Worker.run_until, pause_s, is_accelerated=is_accelerated)
+            await callback(access)
+        timeline = Timeline(scenario, is_accelerated, access, workers, injector, self._probes, self._observer)
+        return await timeline.run_to_end()
+
     async def _show_progress(self, workers: WorkerPool[Worker], run: asyncio.Task[list[FaultResult]]) -> None:
-        reachable_counts = {
-            (ranch.ranch_id, herd.herd_id): sum(collar.is_reachable for collar in herd.collars)
-            for layout in self._layouts
-            for ranch in layout.ranches
-            for herd in ranch.herds
-        }
-        assignment_count = sum(reachable_counts[edit.ranch_id, edit.herd_id] for edit in self._edits)
-        time_s = 0.0
+        """Cells that are ahead count only the confirmations up to the time of the cell that is behind."""
+        assignment_count = count_assignments(self._layouts, self._edits)
         while not run.done():
             await asyncio.wait([run], timeout=_PROGRESS_INTERVAL_S)
-            parts = await workers.call_all(Worker.get_progress)
-            time_s = min((cell_time_s for part in parts for cell_time_s in part.times_s), default=time_s)
-            confirmed_count = sum(part.confirmed_count for part in parts)
+            cells = [cell for part in await workers.call_all(Worker.list_cell_times) for cell in part]
+            time_s = min((time_s for time_s, is_finished in cells if not is_finished), default=max(cells)[0])
+            if len(cells) > _CONCURRENT_CELLS_PER_NODE:
+                await workers.call_all(Worker.set_horizon, time_s + _MAX_LEAD_S)
+            confirmed_count = sum(await workers.call_all(Worker.count_confirmations, time_s))
             # Replacement collars add assignments.
             self._observer.show_progress(time_s, confirmed_count, max(confirmed_count, assignment_count))
 
+    def _select_node_count(self, scenario: Scenario) -> int:
+        """An accelerated fleet sends many times its real load. Only a fault depends on the node count."""
+        if scenario.faults or not self._options.is_accelerated:
+            return DEFAULT_NODE_COUNT
+        useful_count = count_collars(self._layouts) // _MIN_COLLARS_PER_NODE
+        return max(
+            DEFAULT_NODE_COUNT, min(useful_count, self._worker_count // _WORKERS_PER_NODE, MAX_NODE_COUNT)
+        )
+
     def _plan_workers(self, scratch_directory: Path, node_clock: SharedClock | None) -> list[WorkerPlan]:
-        """A worker is the network server of its cells, so they are all on one network."""
         scenario = self._scenario
         core_count = len(os.sched_getaffinity(0))
-        layouts_by_network = defaultdict(list)
-        for layout in self._layouts:
-            layouts_by_network[scenario.get_network_id(layout.ranches[0].ranch_id)].append(layout)
-        share_count = max((self._options.worker_count or core_count // 2) // len(layouts_by_network), 1)
-        shares = [
-            (network_id, layouts)
-            for network_id, all_layouts in layouts_by_network.items()
-            for layouts in _divide_cells(all_layouts, share_count)
-        ]
+        shares = divide_fleet(scenario, self._layouts, self._worker_count)
         worker_count = len(shares)
         fits_variable = sum(len(layout.ranches) for layout in self._layouts) <= _MAX_RANCH_URL_COUNT
         return [
             WorkerPlan(
-                scenario.select_network(network_id),
-                layouts,
-                self._edits,
+                scenario.select_network(share.network_id),
+                share.layouts,
+                share.select_edits(self._edits),
                 scratch_directory / f"history-{index}.jsonl.gz",
                 self._queue_api_key,
                 concurrent_cell_count=math.ceil(
-                    _CONCURRENT_CELLS_PER_NODE
-                    * min(core_count, self._scenario.backend.node_count)
-                    / worker_count
+                    _CONCURRENT_CELLS_PER_NODE * min(core_count, self.node_count) / worker_count
                 ),
-                status_interval_s=worker_count / _STATUS_READS_PER_SECOND,
+                status_interval_s=worker_count / STATUS_READS_PER_SECOND,
                 replays_webhooks=self._options.replays_webhooks,
                 real_server=self._options.real_server,
                 node_clock=node_clock,
-                network_id=network_id,
+                network_id=share.network_id,
                 stored_network_id=(
-                    None if network_id == DEFAULT_NETWORK_ID and fits_variable else f"{network_id}-{index}"
+                    None
+                    if share.network_id == DEFAULT_NETWORK_ID and fits_variable and not scenario.fast_warmup
+                    else f"{share.network_id}-{index}"
                 ),
             )
-            for index, (network_id, layouts) in enumerate(shares)
+            for index, share in enumerate(shares)
         ]
-
-
-def _divide_cells(layouts: list[CellLayout], max_share_count: int) -> list[list[CellLayout]]:
-    """Assign each cell, largest first, to the share with the fewest collars."""
-    shares: list[list[CellLayout]] = [[] for _ in range(min(max_share_count, len(layouts)))]
-    collar_counts = [0] * len(shares)
-    for layout in sorted(layouts, key=_count_collars, reverse=True):
-        index = collar_counts.index(min(collar_counts))
-        shares[index].append(layout)
-        collar_counts[index] += _count_collars(layout)
-    return shares
 
 
 def _map_ranches_to_urls(plans: list[WorkerPlan], worker_urls: Sequence[str | None]) -> dict[str, str]:
@@ -226,10 +213,6 @@ def _map_ranches_to_urls(plans: list[WorkerPlan], worker_urls: Sequence[str | No
         for layout in plan.layouts
         for ranch in layout.ranches
     }
-
-
-def _count_collars(layout: CellLayout) -> int:
-    return sum(len(herd.collars) for ranch in layout.ranches for herd in ranch.herds)
 
 
 def _copy_logs(source_directory: Path, target_directory: Path) -> None:

@@ -1,7 +1,7 @@
 """The share of a run that one process performs: some cells, their queue API, farmers and status readers.
 
 The coordinator calls `start_queue_api`, `start_gateway_broker`, `register_ranches` and `create_cells`, then
-`run_until` any number of times, and finally `finish`.
+`run_until` any number of times, and finally `finish` and `check_segment`.
 """
 
 import asyncio
@@ -14,7 +14,9 @@ from typing import Any
 
 from msgspec import Struct, structs
 
-from cuesta.checker.history import Segment
+from cuesta.checker.history import Segment, read_segment
+from cuesta.checker.promises import Verdict, check_history
+from cuesta.cluster.network.ports import LOOPBACK_HOST
 from cuesta.cluster.tasks import run_concurrently
 from cuesta.domain.network_ids import DEFAULT_NETWORK_ID
 from cuesta.schema.networks import NetworkRequest
@@ -22,8 +24,9 @@ from cuesta.simulator.run.access import SINGLE_ATTEMPT, BackendAccess
 from cuesta.simulator.run.cell_runner import CellRunner
 from cuesta.simulator.run.clock import CellClock, CellLimiter
 from cuesta.simulator.run.deployment import build_network_request
+from cuesta.simulator.run.errors import SimulationError
 from cuesta.simulator.run.farmer import register_ranch
-from cuesta.simulator.run.gateway_broker import serve_gateway_broker
+from cuesta.simulator.run.gateway_broker import get_broker_address, serve_gateway_broker
 from cuesta.simulator.run.network_move import MovingSender, declare_shared_gateways
 from cuesta.simulator.run.options import RealServer
 from cuesta.simulator.run.queue_api import serve_queue_api
@@ -39,7 +42,12 @@ from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.layout import CellLayout, RanchLayout
 from cuesta.simulator.world.messages import GatewayStatistics, MulticastRequest, QueueRequest, QueueResponse
+from cuesta.simulator.world.network_server.tts import TtsServer
 from cuesta.simulator.world.results import CellResult
+
+FAST_WARMUP_DOWNLINKS_PER_MINUTE = 60
+FAST_WARMUP_END_S = -60.0  # The nodes then reload the network's ranches.
+_MIN_ANSWER_TIME_S = 2.0  # A deferred uplink leaves the backend and the server this long until RX1.
 
 
 class WorkerPlan(Struct, frozen=True):
@@ -56,11 +64,7 @@ class WorkerPlan(Struct, frozen=True):
     network_id: str = DEFAULT_NETWORK_ID  # This is the scenario's.
     # The backend knows this worker's server under this id. None selects the nodes' variables.
     stored_network_id: str | None = None
-
-
-class WorkerProgress(Struct, frozen=True):
-    confirmed_count: int
-    times_s: list[float]  # These are the times of the cells that have not finished.
+    queue_address: tuple[str, int] = (LOOPBACK_HOST, 0)  # Port 0 selects a free one.
 
 
 class WorkerResult(Struct, frozen=True):
@@ -80,6 +84,7 @@ class Worker:
         self._readers: list[asyncio.Task[None]] = []
         self._stop_readers = asyncio.Event()
         self._clock_tasks: list[asyncio.Task[None]] = []
+        self._limiter: CellLimiter | None = None
         self._replayer: Replayer | None = None
         self._queue_url = ""
         self._broker_url: str | None = None
@@ -93,6 +98,7 @@ class Worker:
             self._plan.scenario.network_server.dialect,
             self._plan.queue_api_key,
             self._update_queue,
+            self._plan.queue_address,
             handle_multicast=self._request_multicast,
             list_statistics=self._list_statistics,
         )
@@ -105,7 +111,8 @@ class Worker:
             return self._plan.real_server.broker_url
         if self._plan.scenario.network_server.dialect != "chirpstack":
             return None
-        broker = serve_gateway_broker(self._plan.queue_api_key, self._request_multicast)
+        host, port = get_broker_address(self._plan.queue_address)
+        broker = serve_gateway_broker(self._plan.queue_api_key, self._request_multicast, port, host)
         self._broker_url = await self._resources.enter_async_context(broker)
         return self._broker_url
 
@@ -114,7 +121,15 @@ class Worker:
         async with access.create_client() as client:
             if network_id := self._plan.stored_network_id:
                 request = self._build_network_request()
+                if self._plan.scenario.fast_warmup:
+                    request = request.model_copy(
+                        update={"max_downlinks_per_minute": FAST_WARMUP_DOWNLINKS_PER_MINUTE}
+                    )
                 self._webhook_token = (await client.networks.put_network(network_id, request)).webhook_token
+                if self._webhook_token is None:
+                    raise SimulationError(
+                        f"network {network_id} exists already; start with an empty database"
+                    )
             for ranch in self._ranches:
                 created = await register_ranch(
                     client.select_ranch(ranch.ranch_id), ranch, queue_limit, network_id
@@ -124,7 +139,7 @@ class Worker:
     async def create_cells(self, access: BackendAccess, epoch: float) -> None:
         """Create the cells, with stopped clocks. `epoch` is the Unix time of simulated time 0."""
         plan, recorder = self._plan, self._recorder
-        sender = WebhookSender(access.webhook_url, self._select_token(access), plan.scenario.network_server)
+        sender = self._create_sender(self._select_token(access))
         self._resources.push_async_callback(sender.aclose)
         client = await self._resources.enter_async_context(access.create_client(SINGLE_ATTEMPT))
         move_ranch = None
@@ -135,6 +150,7 @@ class Worker:
             cell = await self._create_cell(layout, edits, access.fleet_key, epoch)
             runner = CellRunner(cell, layout, sender, partial(self._publish_time, layout, epoch), recorder)
             if clock := plan.node_clock:
+                runner.max_deferral_s = _compute_max_deferral_s(plan.scenario)
                 for ranch in layout.ranches:
                     server = await serve_timers(clock.get_timer_address(ranch.ranch_id), runner.clock, epoch)
                     self._resources.callback(server.close)
@@ -164,16 +180,28 @@ class Worker:
     async def run_until(self, until_s: float, *, is_accelerated: bool) -> None:
         """Return when every cell has reached `until_s` or has finished, or when a later call takes over."""
         await _cancel_tasks(self._clock_tasks)
-        limiter = CellLimiter(self._plan.concurrent_cell_count) if is_accelerated else None
+        self._limiter = limiter = CellLimiter(self._plan.concurrent_cell_count) if is_accelerated else None
         runs = (runner.run_until(until_s, limiter) for runner in self._runners)
         self._clock_tasks = [asyncio.create_task(run_concurrently(runs))]
         await _join_tasks(self._clock_tasks)
 
-    async def get_progress(self) -> WorkerProgress:
-        return WorkerProgress(
-            sum(runner.cell.rollout.confirmed_count for runner in self._runners),
-            [runner.cell.time_s for runner in self._runners if not runner.is_finished],
-        )
+    async def set_horizon(self, horizon_s: float) -> None:
+        """Make the accelerated cells wait beyond `horizon_s`, until the next call or `run_until`."""
+        if self._limiter:
+            self._limiter.set_horizon(horizon_s)
+
+    async def list_cell_times(self) -> list[tuple[float, bool]]:
+        """Return each cell's time, and whether the cell has finished."""
+        return [(runner.cell.time_s, runner.is_finished) for runner in self._runners]
+
+    async def count_confirmations(self, until_s: float) -> int:
+        return sum(runner.cell.rollout.count_confirmations(until_s) for runner in self._runners)
+
+    async def end_fast_warmup(self, access: BackendAccess) -> None:
+        """Tell the backend the gateways' true limit, which applies again from time 0."""
+        assert self._plan.stored_network_id
+        async with access.create_client() as client:
+            await client.networks.put_network(self._plan.stored_network_id, self._build_network_request())
 
     async def set_network_server_state(self, network_id: str, is_online: bool, is_paused: bool) -> None:
         for runner in self._runners if network_id == self._plan.network_id else ():
@@ -214,6 +242,15 @@ class Worker:
             runner.record_radio_logs()
         return WorkerResult(results, self._recorder.close())
 
+    async def check_segment(self) -> Verdict:
+        """Free the cells first, so that the checker reuses their memory."""
+        for references in (self._runners, self._runners_by_dev_eui, self._runners_by_gateway_id):
+            references.clear()
+        gc.unfreeze()
+        gc.collect()
+        gc.disable()  # The index has no cycles, and each collection would visit all of it.
+        return check_history(read_segment(self._plan.segment_path))
+
     def _build_network_request(self) -> NetworkRequest:
         plan = self._plan
         return build_network_request(plan.scenario, self._queue_url, plan.queue_api_key, self._broker_url)
@@ -230,6 +267,9 @@ class Worker:
         sender = MovingSender(previous_sender, self._select_token(access), self._plan.scenario)
         self._resources.push_async_callback(sender.aclose)
         return sender, partial(sender.move_ranch, client, network_id=network_id, move=move)
+
+    def _create_sender(self, access: BackendAccess) -> WebhookSender:
+        return WebhookSender(access.webhook_url, access, self._plan.scenario.network_server)
 
     def _select_token(self, access: BackendAccess) -> BackendAccess:
         return structs.replace(access, webhook_token=self._webhook_token or access.webhook_token)
@@ -268,6 +308,18 @@ class Worker:
             if runner := self._runners_by_gateway_id.get(gateway_id):
                 return runner.request_multicast(request)
         return QueueResponse(200)  # The Things Stack accepts it, and drops it later.
+
+
+def _compute_max_deferral_s(scenario: Scenario) -> float:
+    """ChirpStack reads its queue 100 ms after the webhook, whenever RX1 is. A slow server needs the time.
+
+    A run with faults tests the backend's timing for every webhook.
+    """
+    server = scenario.network_server
+    if scenario.faults or server.dialect != "tts" or server.downlink_task_s or server.queue_api_delay_s:
+        return 0.0
+    rx1_delay_s = server.rx1_delay_s or TtsServer.default_rx1_delay_s
+    return max(0.0, rx1_delay_s - 2 * server.backhaul_delay_s - _MIN_ANSWER_TIME_S)
 
 
 async def _cancel_tasks(tasks: list[asyncio.Task[None]]) -> None:

@@ -18,7 +18,7 @@ from cuesta.protocol.fence import NO_FENCE, Fence, Point, Ring, convert_to_degre
 from cuesta.simulator.scenario import REQUIRED_FENCE_COUNTS, Scenario, ScenarioError
 from cuesta.simulator.world.fence_shapes import draw_new_ring, draw_redrawn_ring, draw_strip_ring
 from cuesta.simulator.world.firmware import draw_protocol
-from cuesta.simulator.world.layout import HerdLayout, RanchLayout, build_layout
+from cuesta.simulator.world.layout import CellLayout, HerdLayout, RanchLayout, build_layout
 from cuesta.simulator.world.paddock_loop import Paddock, draw_loop, find_opening_corners
 from cuesta.simulator.world.projection import Position, Projection
 from cuesta.simulator.world.randomness import create_stream
@@ -60,10 +60,14 @@ class _HerdPlan:
     stolen_dev_euis: tuple[str, ...] = ()
 
 
-def plan_edits(scenario: Scenario) -> list[PlannedEdit]:
-    """Return the edits in order of time. Raise ScenarioError if too few herds or collars are eligible."""
+def plan_edits(scenario: Scenario, layouts: list[CellLayout] | None = None) -> list[PlannedEdit]:
+    """Return the edits in order of time. Raise ScenarioError if too few herds or collars are eligible.
+
+    `layouts` is the result of `build_layout`, if the caller has it.
+    """
+    cells = layouts or build_layout(scenario)
     whole_fleet = replace(scenario.fleet, only_ranches=(), extra_gateways={}, gateway_sites={})
-    all_cells = build_layout(replace(scenario, fleet=whole_fleet))
+    all_cells = cells if whole_fleet == scenario.fleet else build_layout(replace(scenario, fleet=whole_fleet))
     herds = [
         _HerdPlan(ranch.ranch_id, herd, cell.projection, _find_center(ranch))
         for cell in all_cells
@@ -87,7 +91,6 @@ def plan_edits(scenario: Scenario) -> list[PlannedEdit]:
         selected = list(times_s)
         selected_by_start[wave.start_s].update(selected)
     _select_stolen_collars(scenario, herds)
-    cells = build_layout(scenario) if scenario.fleet.only_ranches else all_cells
     cell_indexes = {ranch.ranch_id: cell.index for cell in cells for ranch in cell.ranches}
     edits = [
         edit

@@ -5,7 +5,7 @@ rectangles. The ranches of a cell adjoin from west to east. `extra_gateways` and
 else, so a run with them is directly comparable to one without.
 """
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from math import cos, dist, inf, sin, sqrt, tau
 from random import Random
 from typing import Literal
@@ -119,8 +119,11 @@ class CellLayout(Struct, frozen=True):
     ranches: list[RanchLayout]
 
 
-def build_layout(scenario: Scenario) -> list[CellLayout]:
-    """Return the cells to simulate: all, or those that contain one of `fleet.only_ranches`."""
+def build_layout(scenario: Scenario, cell_indexes: Container[int] | None = None) -> list[CellLayout]:
+    """Return the cells to simulate: all, or those that contain one of `fleet.only_ranches`.
+
+    `cell_indexes` selects some of those.
+    """
     fleet = scenario.fleet
     ranch_ids = fleet.list_ranch_ids()
     size_stream = create_stream(scenario.seed, "ranch_sizes")
@@ -131,15 +134,20 @@ def build_layout(scenario: Scenario) -> list[CellLayout]:
         fleet.gateway_count, collar_counts if is_proportional else [1] * len(weights)
     )
     defects = _draw_defects(scenario, collar_counts)
+    ranch_ranges = [
+        indexes
+        for first_index in range(0, fleet.ranch_count, fleet.ranches_per_cell)
+        if (indexes := range(fleet.ranch_count)[first_index : first_index + fleet.ranches_per_cell])
+        and (not fleet.only_ranches or any(ranch_ids[index] in fleet.only_ranches for index in indexes))
+    ]
     cells: list[CellLayout] = []
-    for first_index in range(0, fleet.ranch_count, fleet.ranches_per_cell):
-        indexes = range(fleet.ranch_count)[first_index : first_index + fleet.ranches_per_cell]
-        if not fleet.only_ranches or any(ranch_ids[index] in fleet.only_ranches for index in indexes):
+    for cell_index, indexes in enumerate(ranch_ranges):
+        if cell_indexes is None or cell_index in cell_indexes:
             builders = [
                 _RanchBuilder(scenario, index + 1, ranch_ids[index], gateway_counts[index], defects[index])
                 for index in indexes
             ]
-            cells.append(_build_cell(len(cells), builders, create_stream(scenario.seed, "cell", first_index)))
+            cells.append(_build_cell(cell_index, builders, create_stream(scenario.seed, "cell", indexes[0])))
     return cells
 
 
@@ -177,6 +185,8 @@ def _draw_defects(scenario: Scenario, collar_counts: list[int]) -> list[list[_De
     defects: list[_Defect | None] = [
         defect for defect, fraction in fractions.items() for _ in range(round(fraction * total))
     ]
+    if not defects:  # Shuffling millions of elements takes seconds.
+        return [[None] * count for count in collar_counts]
     defects += [None] * (total - len(defects))
     create_stream(scenario.seed, "defects").shuffle(defects)
     return [[defects.pop() for _ in range(count)] for count in collar_counts]

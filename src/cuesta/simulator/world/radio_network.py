@@ -43,6 +43,10 @@ class RadioNetwork:
             for index, layout in enumerate(layouts)
         ]
         self.gateways = {gateway.layout.gateway_id: gateway for gateway in gateways}
+        for gateway in gateways if context.scenario.fast_warmup else ():
+            set_limit = gateway.budget.set_max_per_minute
+            set_limit(0)
+            self._events.schedule(0.0, set_limit, context.scenario.radio.max_downlinks_per_minute)
         self._air = Air(gateways, CollisionModel())
         # The keys are the group address and then the DevEUI. A collar stays listed under a group that it has
         # left.

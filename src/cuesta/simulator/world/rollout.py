@@ -4,6 +4,7 @@ An assignment is pending from the farmer's first attempt until the backend has a
 collar's genuine acknowledgement of that version or a later one. Methods record at the cell's current time.
 """
 
+from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass, field
 from math import inf
@@ -82,7 +83,7 @@ class RolloutTracker:
         self.traffic = TrafficCounts()
         self.handovers = HandoverCounts()
         self.containment = ContainmentLog(events)
-        self.confirmed_count = 0  # This counts the assignments of reachable collars, measured or not.
+        self._confirmation_times_s: list[float] = []
         self._events = events
         self._herds = {
             (ranch.ranch_id, herd.herd_id): [_CollarProgress(collar) for collar in herd.collars]
@@ -112,6 +113,14 @@ class RolloutTracker:
     def is_converged(self) -> bool:
         """Return whether no edit or planned collar fault remains, and all reachable collars are synced."""
         return not (self._pending_collars or self._unsaved_edit_indexes or self._awaited_dev_euis)
+
+    def is_idle(self, dev_eui: str) -> bool:
+        """Return whether the device awaits no version."""
+        return self._collars.get(dev_eui) not in self._pending_collars
+
+    def count_confirmations(self, until_s: float = inf) -> int:
+        """Count the assignments of reachable collars, measured or not, that were confirmed by `until_s`."""
+        return bisect_right(self._confirmation_times_s, until_s)
 
     def list_measured_edits(self) -> list[PlannedEdit]:
         return [progress.edit for progress in self._edits.values() if progress.edit.measured]
@@ -284,7 +293,7 @@ class RolloutTracker:
         pending_edits = [
             progress for progress in collar.pending_edits if progress.version > confirmed_version
         ]
-        self.confirmed_count += len(collar.pending_edits) - len(pending_edits)
+        self._confirmation_times_s += [self._events.time_s] * (len(collar.pending_edits) - len(pending_edits))
         collar.pending_edits = pending_edits
         collar.has_measured_edit = any(progress.edit.measured for progress in pending_edits)
         if (
