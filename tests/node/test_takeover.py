@@ -65,6 +65,22 @@ async def test_the_standby_takes_over_and_the_owner_catches_up_before_it_answers
     await collar.confirm_new_edit(owner.url)
 
 
+@pytest.mark.parametrize("action", ["pause", "partition"])
+async def test_a_load_balancer_drops_a_silent_node_without_an_api_request(harness, collar, action):
+    node, (load_balancer, *_) = collar.list_nodes()[0], harness.cluster.load_balancers
+    log_offset = load_balancer.log_path.stat().st_size
+
+    async def has_timed_out():
+        lines = load_balancer.log_path.read_bytes()[log_offset:].decode().splitlines()
+        return any("timed out" in line and f"{node.endpoint.address}/load-balancer" in line for line in lines)
+
+    async with harness.inject_fault(action, node):
+        await wait_until("nginx has checked the node", has_timed_out)
+        async with CuestaClient(load_balancer.url, harness.cluster.secrets.admin_token) as client:
+            await asyncio.gather(*(client.get_identity() for _ in range(20)))  # Each goes to a random node.
+        assert b"/v1/" not in load_balancer.log_path.read_bytes()[log_offset:]
+
+
 @pytest.mark.parametrize("is_heard", [True, pytest.param(False, marks=WAITS_FOR_FIRST_CONTACT)])
 async def test_the_standby_delivers_when_the_owner_and_the_database_fail_together(harness, collar, is_heard):
     owner, standby, other = collar.list_nodes()

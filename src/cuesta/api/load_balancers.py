@@ -1,10 +1,14 @@
-"""Detects the pauses of the load balancers, which stamp a request that waited for them as new."""
+"""Detects the pauses of the load balancers, which stamp a request that waited for them as new.
+
+nginx has no health checks of its own, so a node that misses a peer's heartbeats also has it check every node.
+"""
 
 import asyncio
 import ssl
 import time
-from collections.abc import Mapping, Sequence
-from contextlib import closing
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from contextlib import asynccontextmanager, closing, suppress
+from functools import partial
 from math import inf
 from typing import NamedTuple
 from urllib.parse import urlsplit
@@ -17,6 +21,9 @@ from cuesta.storage.ranches.attempts import BACKLOG_DURATION_S
 
 STAMP_PROCEDURE = "is_stamp_verified"
 PROBE_INTERVAL_S = 0.25
+CHECK_PATH = "/load-balancer/check"
+_CHECK_TIMEOUT_S = 10.0  # A check waits for the silent nodes in turn.
+_CHECK_REQUEST = f"HEAD {CHECK_PATH} HTTP/1.1\r\nHost: load-balancer\r\n\r\n".encode()
 _PROBE_REQUEST = b"GET /load-balancer/time HTTP/1.1\r\nHost: load-balancer\r\n\r\n"
 
 
@@ -56,11 +63,7 @@ class LoadBalancer:
     async def send_probes(self) -> None:
         """Return when the connection fails."""
         try:
-            async with asyncio.timeout(SILENCE_TIMEOUT_S):
-                reader, writer = await asyncio.open_connection(
-                    self._url.hostname, self._url.port, ssl=self._tls_context
-                )
-            with closing(writer):
+            async with self._open_connection() as (reader, writer):
                 while not writer.is_closing():
                     writer.write(_PROBE_REQUEST)
                     async with asyncio.timeout(SILENCE_TIMEOUT_S):
@@ -72,6 +75,25 @@ class LoadBalancer:
             self._heard_at, self._has_failed_probe = time.monotonic(), False
         except (OSError, EOFError, ValueError):
             self._has_failed_probe = True
+
+    async def request_checks(self, is_peer_silent: Callable[[], bool]) -> None:
+        """Return when no peer is silent, or the connection fails."""
+        if is_peer_silent():
+            with suppress(OSError, EOFError):
+                async with self._open_connection() as (reader, writer):
+                    while is_peer_silent() and not writer.is_closing():
+                        writer.write(_CHECK_REQUEST)
+                        await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), _CHECK_TIMEOUT_S)
+                        await asyncio.sleep(PROBE_INTERVAL_S)
+
+    @asynccontextmanager
+    async def _open_connection(self) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
+        async with asyncio.timeout(SILENCE_TIMEOUT_S):
+            reader, writer = await asyncio.open_connection(
+                self._url.hostname, self._url.port, ssl=self._tls_context
+            )
+        with closing(writer):
+            yield reader, writer
 
     def record_stamp(self, forwarded_at: float) -> Pause | None:
         """Record that it runs. Return the pause in which a request with that stamp can have waited."""
@@ -95,6 +117,8 @@ class LoadBalancers:
     def start_probes(self, tasks: BackgroundTasks) -> None:
         for load_balancer in self._by_address.values():
             tasks.start_periodic(load_balancer.send_probes, PROBE_INTERVAL_S)
+            request_checks = partial(load_balancer.request_checks, self._peers.is_any_silent)
+            tasks.start_periodic(request_checks, PROBE_INTERVAL_S)
 
     def is_stamp_verified(self, stamp: Stamp) -> bool:
         """Return whether this node's probes show that the request did not wait for its load balancer."""

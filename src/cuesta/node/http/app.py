@@ -7,6 +7,7 @@ from prometheus_client import CONTENT_TYPE_LATEST
 from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Receive, Scope, Send
 
+from cuesta.api.load_balancers import CHECK_PATH
 from cuesta.node.http.websocket import CHANNEL_KEY
 from cuesta.node.node import PEER_PATH, Node
 from cuesta.node.observability.exposition import encode_metrics
@@ -28,6 +29,7 @@ class NodeApp:
             "/healthz": self._get_health,
             "/readyz": self._get_readiness,
             "/metrics": self._get_metrics,
+            CHECK_PATH: self._pass_check,
         }
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
@@ -52,6 +54,10 @@ class NodeApp:
 
     async def _get_health(self, scope: Scope, receive: Receive) -> Response:
         return JSONResponse({"status": "alive"})
+
+    async def _pass_check(self, scope: Scope, receive: Receive) -> Response:
+        """After this status, nginx checks the next node without counting a failure."""
+        return Response(status_code=HTTPStatus.NOT_FOUND)
 
     async def _get_readiness(self, scope: Scope, receive: Receive) -> Response:
         """A node stays ready in a database outage, because it still delivers the fences that it knows."""

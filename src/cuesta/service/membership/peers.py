@@ -74,6 +74,12 @@ class Peers:
     def list_unheard_addresses(self) -> list[str]:
         return [address for address, peer in self.connections.items() if peer.is_heartbeat_overdue]
 
+    def is_any_silent(self) -> bool:
+        """Return whether a node's heartbeats are overdue, although its host has not closed the connection."""
+        return any(
+            each.is_heartbeat_overdue and not each.is_closed_by_host for each in self.connections.values()
+        )
+
     def are_all_silent(self) -> bool:
         """Return whether there are other nodes, and none of their hosts answers."""
         connections = self.connections.values()
