@@ -46,6 +46,23 @@ def test_verdict_is_withdrawn_within_5_s_when_requests_hang(ranch, phone):
     phone.unroute_all(behavior="ignoreErrors")
 
 
+def test_a_refused_stream_is_repeated_only_after_its_retry_after(ranch, phone):
+    request_times_ms = []
+
+    def refuse_request(route):
+        request_times_ms.append(phone.evaluate("Date.now()"))
+        route.fulfill(status=503, headers={"Retry-After": "5"})
+
+    ranch.sign_in(phone)
+    phone.route("**/view/stream?*", refuse_request)
+    for _ in range(2):
+        with phone.expect_response("**/view/stream?*"):
+            if not request_times_ms:
+                phone.evaluate("dispatchEvent(new Event('online'))")
+    assert request_times_ms[1] - request_times_ms[0] >= 4_900
+    phone.unroute_all(behavior="ignoreErrors")
+
+
 def test_no_verdict_is_shown_while_offline(ranch, desktop):
     ranch.move_herd("cows", "Home")
     ranch.send_uplink("Bella")

@@ -224,7 +224,7 @@ class Transport:
         url_index, started_at = self._url_index, time.monotonic()
         base_url = self._base_urls[url_index]
         builder = self._client.get(base_url + request.path).bearer_auth(self._token).query(request.query)
-        status, body, cause = None, b"", None
+        status, body, retry_after_s, cause = None, b"", None, None
         try:
             async with AsyncExitStack() as stack:
                 stream = builder.streamed_read_buffer_limit(0).build_streamed()
@@ -237,11 +237,12 @@ class Transport:
                                 yield line.removeprefix(b"data: ")
                     return
                 status, body = response.status, bytes(await response.bytes())
+                retry_after_s = _parse_retry_after(response.get_header("Retry-After"))
         except RequestError as error:
             cause = _describe_error(error)
         except TimeoutError:
             cause = f"the stream was silent for {_STREAM_TIMEOUT_S:g} s"
-        attempt = Attempt(request, base_url, started_at, time.monotonic(), status, body, error=cause)
+        attempt = Attempt(request, base_url, started_at, time.monotonic(), status, body, retry_after_s, cause)
         if not attempt.is_indefinite:
             raise ApiError(attempt)
         self._url_index = self._select_next_url_index(url_index, has_response=status is not None)
@@ -348,8 +349,7 @@ class Transport:
             body = bytes(await response.bytes())
         except RequestError as error:
             return Attempt(request, base_url, started_at, time.monotonic(), error=_describe_error(error))
-        retry_after = response.get_header("Retry-After") or ""
-        retry_after_s = float(retry_after) if retry_after.isdecimal() else None
+        retry_after_s = _parse_retry_after(response.get_header("Retry-After"))
         attempt = Attempt(
             request, base_url, started_at, time.monotonic(), response.status, body, retry_after_s
         )
@@ -370,6 +370,10 @@ async def _wait_for_stream(operation: Awaitable[_Result]) -> _Result:
             return await asyncio.shield(task)
     finally:
         task.cancel()
+
+
+def _parse_retry_after(header: str | None) -> float | None:
+    return float(header) if header and header.isdecimal() else None
 
 
 def _find_body_error(attempt: Attempt, content_type: str | None, file_size: str | None) -> str | None:

@@ -70,13 +70,13 @@ class Console:
 
     async def follow_ranch(self, random_generator: Random) -> None:
         while True:
-            started_at = time.monotonic()
+            started_at, retry_after_s = time.monotonic(), 0.0
             try:
                 await self._follow_stream(round(MAX_STREAM_DURATION_S * random_generator.uniform(0.5, 1)))
             except ClientError as error:
-                self.last_error = error
+                self.last_error, retry_after_s = error, error.attempt.retry_after_s or 0.0
             delay_s = RETRY_DELAY_S * random_generator.uniform(0.5, 1.5)
-            await asyncio.sleep(started_at + delay_s - time.monotonic())
+            await asyncio.sleep(max(started_at + delay_s - time.monotonic(), retry_after_s))
 
     async def _follow_stream(self, duration_s: int) -> None:
         await self._fetch_missed_collars()

@@ -45,6 +45,7 @@ export class Subscription {
   async #followStream(signal) {
     const startedAt = Date.now();
     let hasMessage = false;
+    let retryAfterMs = 0;
     try {
       for await (const { data, readAt } of this.#options.follow(signal)) {
         if (signal.aborted) return;
@@ -57,13 +58,14 @@ export class Subscription {
       }
     } catch (error) {
       if (signal.aborted) return;
+      retryAfterMs = 1000 * (error.retryAfterS ?? 0); // An overloaded node spreads the consoles in this way.
       // The next attempt shows whether a stream that has broken off needs an explanation.
       this.#publish({ error: hasMessage ? null : error, isCurrent: false });
     }
     if (signal.aborted) return;
     // The variation spreads the consoles that a failed node has dropped together.
     const delayMs = RETRY_DELAY_MS * (0.5 + Math.random()) - (hasMessage ? Date.now() - startedAt : 0);
-    this.#startTimer("retry", delayMs, this.refresh);
+    this.#startTimer("retry", Math.max(delayMs, retryAfterMs), this.refresh);
   }
 
   #publish(fields) {
