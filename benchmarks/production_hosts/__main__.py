@@ -15,9 +15,11 @@ from benchmarks.production_hosts.containers import BRIDGE, BRIDGE_ADDRESS
 from benchmarks.production_hosts.image import build_image, run_shell
 from benchmarks.production_hosts.manual import Operator
 from benchmarks.production_hosts.outages import run_layouts, run_outages, run_upgrade
+from benchmarks.production_hosts.own_database import install_with_own_database, run_own_database
 from benchmarks.production_hosts.restores import run_restores
 
 PARTS = "upgrade", "outages", "restores", "layouts"
+OWN_DATABASE_PART = "own-database"  # This needs another installation, so it runs only by itself.
 
 
 async def run_hosts(options):
@@ -33,9 +35,16 @@ async def run_hosts(options):
             await container.power_on()
         await operator.start_object_store()
         parts = [options.only] if options.only else PARTS
-        await (operator.install_previous_release() if "upgrade" in parts else operator.install_everywhere())
+        if OWN_DATABASE_PART in parts:
+            await install_with_own_database(operator)
+        elif "upgrade" in parts:
+            await operator.install_previous_release()
+        else:
+            await operator.install_everywhere()
         os.environ["SSL_CERT_FILE"] = str(operator.output_directory / "public-authority.crt")
         bench_options = f"--collars {options.collars} --rate {options.rate}"
+        if OWN_DATABASE_PART in parts:
+            await run_own_database(operator, bench_options)
         if "upgrade" in parts:
             await run_upgrade(operator, bench_options)
         if "outages" in parts:
@@ -57,7 +66,7 @@ async def run_hosts(options):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=lambda text: Path(text).resolve())
-    parser.add_argument("--only", choices=PARTS)
+    parser.add_argument("--only", choices=[*PARTS, OWN_DATABASE_PART])
     parser.add_argument("--collars", type=int, default=20_000)
     parser.add_argument("--rate", type=int, default=1100, help="webhooks per second")
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)

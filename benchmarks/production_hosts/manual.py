@@ -36,6 +36,7 @@ class Operator:
         self.workstation = Container("workstation", BRIDGE_ADDRESS, directory)
         self.added_host = Container("added", ADDED_ADDRESS, directory)
         self.containers = [*self.hosts, self.added_host, self.workstation]
+        self.expected_problems = EXPECTED_PROBLEMS
         self.output_directory = directory / "shared/deployment"
         self.output_directory.mkdir(parents=True)
         identity = TlsIdentity.generate([*ADDRESSES, ADDED_ADDRESS])
@@ -109,7 +110,7 @@ class Operator:
                 problem
                 for found in results.values()
                 for problem in found
-                if not problem.startswith(EXPECTED_PROBLEMS)
+                if not problem.startswith(self.expected_problems)
             ]
             return not problems
 

@@ -150,12 +150,12 @@ async def run_upgrade(operator, bench_options):
         add_a_backend_host,
         remove_the_backend_host,
     ]
-    await _run_under_load(operator, "previous", f"{bench_options} --seed 1", 720, steps)
+    await run_under_load(operator, "previous", f"{bench_options} --seed 1", 720, steps)
 
 
 async def run_layouts(operator, bench_options):
     steps = [add_nodes_and_a_host, cut_power_of_the_primary, remove_nodes_and_a_host]
-    await _run_under_load(operator, "current", f"{bench_options} --seed 3", 720, steps)
+    await run_under_load(operator, "current", f"{bench_options} --seed 3", 720, steps)
 
 
 async def run_outages(operator, bench_options):
@@ -167,10 +167,10 @@ async def run_outages(operator, bench_options):
         cut_all_power_and_resume_without_the_primary,
         rotate_node_token_and_signing_key,
     ]
-    await _run_under_load(operator, "current", f"{bench_options} --seed 2", 510, steps)
+    await run_under_load(operator, "current", f"{bench_options} --seed 2", 510, steps)
 
 
-async def _run_under_load(operator, client_release, bench_options, duration_s, steps):
+async def run_under_load(operator, client_release, bench_options, duration_s, steps):
     secrets = operator.read_secrets()
     exports = f"""
         export CUESTA_ADMIN_TOKEN={secrets["admin_token"]} CUESTA_WEBHOOK_TOKEN={secrets["webhook_token"]}
