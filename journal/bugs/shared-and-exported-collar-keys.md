@@ -26,5 +26,11 @@ ranches would need a lock that all ranches share. Refusing a stored key would cu
 | Whoever records the frames of one such collar | Nothing: every tag covers the DevEUI. |
 | Whoever extracts the shared key | Forge tags for both collars, but needs the other's LoRaWAN session or the network server to use them. |
 
-`cuesta deploy check` therefore lists such collars to the operator, who may see every ranch. Two expected failures in
-`tests/api/test_collar_keys.py` show that the API still accepts them.
+`cuesta deploy check` therefore lists such collars to the operator, who may see every ranch.
+
+The lock was the wrong reason to check nothing. A key that is copied by mistake arrives in a later request, and a lookup without a lock finds it. Only entered
+and replaced keys are stored, so a partial index serves that lookup. The refusal tells a farmer that some collar has the key, and not which.
+
+Two cases remain. Overlapping transactions of two ranches do not see each other's keys. An exclusion constraint would stop them, but stored duplicates must
+open, also from backups. And those stored duplicates stay, because only a person can give a collar of protocol 1 or 2 another key; an expected failure in
+`tests/api/test_collar_keys.py` shows that.

@@ -1,11 +1,17 @@
 """Who may change a collar's key, and which keys are refused."""
 
+import secrets
+
 import pytest
 
 from cuesta.storage.registration.key_changes import describe_shared_keys
 from tests.support.api import HERD_ID, allocate_dev_euis, assert_problem, collect_items, expect_refusal
 
-KEY = "0123456789abcdef" * 2
+
+@pytest.fixture
+def new_key():
+    """The tests share a server, on which no two collars may have one key."""
+    return secrets.token_hex(16)
 
 
 async def list_key_entries(ranch):
@@ -14,16 +20,20 @@ async def list_key_entries(ranch):
 
 
 @pytest.mark.parametrize("operation", ["update", "registration", "replacement"])
-async def test_a_change_of_key_needs_an_owner_and_confirmation_and_is_recorded(ranch, operation):
+async def test_a_change_of_key_needs_an_owner_and_confirmation_and_is_recorded(ranch, operation, new_key):
     dev_eui = ranch.dev_euis[0]
     method, path, body = {
-        "update": ("PATCH", f"/collars/{dev_eui}", {"key": KEY}),
+        "update": ("PATCH", f"/collars/{dev_eui}", {"key": new_key}),
         "registration": (
             "POST",
             "/collars",
-            {"collars": [{"dev_eui": dev_eui, "herd_id": HERD_ID, "key": KEY}]},
+            {"collars": [{"dev_eui": dev_eui, "herd_id": HERD_ID, "key": new_key}]},
         ),
-        "replacement": ("POST", f"/collars/{ranch.dev_euis[1]}/replace", {"dev_eui": dev_eui, "key": KEY}),
+        "replacement": (
+            "POST",
+            f"/collars/{ranch.dev_euis[1]}/replace",
+            {"dev_eui": dev_eui, "key": new_key},
+        ),
     }[operation]
     if operation == "replacement":
         await ranch.client.retire_collar(dev_eui)
@@ -39,15 +49,15 @@ async def test_a_change_of_key_needs_an_owner_and_confirmation_and_is_recorded(r
     assert await list_key_entries(ranch) == [("Eva", "key_changed", dev_eui)]
 
 
-async def test_only_an_owner_changes_a_key_by_import_and_exports_are_recorded(ranch):
-    content = f"dev_eui,key\n{ranch.dev_euis[0]},{KEY}\n".encode()
+async def test_only_an_owner_changes_a_key_by_import_and_exports_are_recorded(ranch, new_key):
+    content = f"dev_eui,key\n{ranch.dev_euis[0]},{new_key}\n".encode()
     with expect_refusal(403, "key_change_forbidden"):
         await ranch.client.import_collars(content, dry_run=True)
     with expect_refusal(409, "approval_required"):
         await ranch.admin.import_collars(content)
     preview = await ranch.admin.import_collars(content, dry_run=True)
     await ranch.admin.import_collars(content, expected_changes=preview.digest)
-    assert (await collect_items(ranch.admin.list_collar_keys()))[0].key == KEY
+    assert (await collect_items(ranch.admin.list_collar_keys()))[0].key == new_key
     assert await list_key_entries(ranch) == [
         ("administrator", "keys_exported", ranch.id),
         ("administrator", "key_changed", ranch.dev_euis[0]),
@@ -56,7 +66,11 @@ async def test_only_an_owner_changes_a_key_by_import_and_exports_are_recorded(ra
 
 @pytest.mark.parametrize(
     ("key", "count", "code"),
-    [("0" * 32, 20, "placeholder_key"), ("F" * 32, 1, "placeholder_key"), (KEY, 20, "duplicate_key")],
+    [
+        ("0" * 32, 20, "placeholder_key"),
+        ("F" * 32, 1, "placeholder_key"),
+        ("0123456789abcdef" * 2, 20, "duplicate_key"),
+    ],
 )
 async def test_a_placeholder_or_shared_key_is_refused(ranch, key, count, code):
     dev_euis = allocate_dev_euis(count)
@@ -67,7 +81,7 @@ async def test_a_placeholder_or_shared_key_is_refused(ranch, key, count, code):
     assert_problem(await ranch.send_request("POST", "/collars", {"collars": collars}), 422, code)
 
 
-async def test_the_key_of_a_registered_collar_is_refused_unless_that_collar_gives_it_up(ranch):
+async def test_the_key_of_a_registered_collar_is_refused_unless_that_collar_gives_it_up(ranch, new_key):
     first, second, third = allocate_dev_euis(3)
     ranch.token = (await ranch.admin.create_token("Eva", "owner")).token
 
@@ -80,11 +94,11 @@ async def test_the_key_of_a_registered_collar_is_refused_unless_that_collar_give
         preview = await ranch.admin.import_collars(content.encode(), dry_run=True)
         return {row.dev_eui for row in preview.rows if row.status == "unusable"}
 
-    await register_keys({first: KEY, second: KEY[::-1]})
-    for keys in ({third: KEY}, {first: KEY, third: KEY}, {second: KEY, third: KEY[::-1]}):
+    await register_keys({first: new_key, second: new_key[::-1]})
+    for keys in ({third: new_key}, {first: new_key, third: new_key}, {second: new_key, third: new_key[::-1]}):
         assert_problem(await register_keys(keys), 422, "duplicate_key", first)
         assert await list_unusable_rows(keys) == keys.keys() - {first}
-    swapped_keys = {first: KEY[::-1], second: KEY}
+    swapped_keys = {first: new_key[::-1], second: new_key}
     assert not await list_unusable_rows(swapped_keys)
     assert (await register_keys(swapped_keys)).status == 200
 
@@ -96,12 +110,11 @@ async def test_the_export_of_a_transferred_collars_key_is_logged_in_its_new_ranc
     assert await list_key_entries(other_ranch) == [("administrator", "keys_exported", other_ranch.id)]
 
 
-async def test_a_transfer_to_a_ranch_that_has_the_collars_key_is_refused(server, ranch, other_ranch):
+async def test_a_transfer_to_a_ranch_that_has_the_collars_key_is_refused(server, ranch, other_ranch, new_key):
     dev_eui, other_dev_eui = allocate_dev_euis(2)
     for owner, each in ((ranch, dev_eui), (other_ranch, other_dev_eui)):
-        await owner.send_request(
-            "POST", "/collars", {"collars": [{"dev_eui": each, "herd_id": HERD_ID, "key": KEY}]}
-        )
+        await owner.send_request("POST", "/collars", {"collars": [{"dev_eui": each, "herd_id": HERD_ID}]})
+    await store_unchecked_key(ranch, [dev_eui, other_dev_eui], new_key)
     path = f"/v1/ranches/{ranch.id}/collars/{dev_eui}/transfer"
     body = {"ranch_id": other_ranch.id, "herd_id": HERD_ID}
     assert_problem(await server.send_request("POST", path, body), 422, "duplicate_key", other_dev_eui)
@@ -109,12 +122,20 @@ async def test_a_transfer_to_a_ranch_that_has_the_collars_key_is_refused(server,
     assert (await server.send_request("POST", path, body)).status == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Keys are compared only within a ranch.")
-async def test_the_key_of_another_ranchs_collar_is_refused(ranch, other_ranch):
-    for owner in (ranch, other_ranch):
-        collar = {"dev_eui": allocate_dev_euis(1)[0], "herd_id": HERD_ID, "key": KEY}
-        reply = await owner.send_request("POST", "/collars", {"collars": [collar]})
-    assert reply.status == 422
+async def test_the_key_of_another_ranchs_active_collar_is_refused(ranch, other_ranch, new_key):
+    dev_eui, other_dev_eui = allocate_dev_euis(2)
+
+    async def register_collar(owner, each):
+        collar = {"dev_eui": each, "herd_id": HERD_ID, "key": new_key}
+        return await owner.send_request("POST", "/collars", {"collars": [collar]})
+
+    assert (await register_collar(other_ranch, other_dev_eui)).status == 201
+    refusal = await register_collar(ranch, dev_eui)
+    assert_problem(refusal, 422, "duplicate_key", dev_eui)
+    assert other_dev_eui not in str(refusal.json)
+    assert other_ranch.id not in str(refusal.json)
+    await other_ranch.client.retire_collar(other_dev_eui)
+    assert (await register_collar(ranch, dev_eui)).status == 201
 
 
 async def store_unchecked_key(ranch, dev_euis, key):
@@ -125,9 +146,9 @@ async def store_unchecked_key(ranch, dev_euis, key):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="An active collar may keep its stored key.")
-async def test_a_key_that_release_0_3_gave_to_two_collars_is_refused(ranch):
-    await store_unchecked_key(ranch, ranch.dev_euis[:2], KEY)
-    collars = [{"dev_eui": dev_eui, "herd_id": HERD_ID, "key": KEY} for dev_eui in ranch.dev_euis[:2]]
+async def test_a_key_that_release_0_3_gave_to_two_collars_is_refused(ranch, new_key):
+    await store_unchecked_key(ranch, ranch.dev_euis[:2], new_key)
+    collars = [{"dev_eui": dev_eui, "herd_id": HERD_ID, "key": new_key} for dev_eui in ranch.dev_euis[:2]]
     assert (await ranch.send_request("POST", "/collars", {"collars": collars})).status == 422
 
 

@@ -40,6 +40,7 @@ async def admit_keys(
     async for batch in iterate_batches(list((returning_keys | new_keys).items())):
         for dev_eui, key in batch:
             _check_new_key(dev_eui, key, holders.setdefault(key, dev_eui))
+        await _check_other_ranches(ranch, batch)
     if changed_dev_euis := sorted(stored_keys.keys() & new_keys.keys()):
         _check_consent(changed_dev_euis[0], consent)
         entries = [
@@ -67,6 +68,23 @@ async def describe_shared_keys(connection: Connection) -> list[str]:
         _MAX_LISTED_COLLAR_COUNT,
     )
     return [f"{count} collars share one key, among them {', '.join(names)}" for count, names in rows]
+
+
+async def _check_other_ranches(ranch: LockedRanch, keys: Sequence[tuple[str, bytes]]) -> None:
+    """`keys` are pairs of a DevEUI and its new key. The refusal names nothing of the other ranch."""
+    dev_eui = await ranch.connection.fetchval(
+        """SELECT new.dev_eui FROM unnest($2::text[], $3::bytea[]) AS new (dev_eui, key)
+        WHERE EXISTS (
+            SELECT FROM collars c
+            WHERE c.key = new.key AND c.ranch_id <> $1 AND c.dev_eui <> new.dev_eui AND retired_at IS NULL
+            OFFSET 0
+        ) LIMIT 1""",
+        ranch.ranch_id,
+        *zip(*keys, strict=True),
+    )
+    if dev_eui:
+        message = f"collar {dev_eui} has the same key as a collar of another ranch; each needs its own"
+        raise InvalidInputError(message, "duplicate_key", dev_eui=dev_eui)
 
 
 def _check_new_key(dev_eui: str, key: bytes, first_holder: str) -> None:
