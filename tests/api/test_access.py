@@ -43,6 +43,7 @@ OPERATIONS_BY_ROLE = {
         "remove_person",
         "list_access_log",
         "rotate_collar_key",
+        "put_track_settings",
     },
     "observer": {
         "list_ranches",
@@ -133,6 +134,7 @@ def build_requests(operation, template, ids, is_stream_read=False):
     """Return (path, body) pairs that name the other ranch's objects. One or more fit the operation."""
     dev_eui = ids["dev_eui"]
     queries, bodies = [""], [None]
+    template = template.replace("positions.{file_format}", "positions.gpx")
     if template.endswith(("/proof", "/proof.html")):
         queries = [
             f"?edit_id={ids['edit_id']}",
@@ -173,6 +175,7 @@ def build_requests(operation, template, ids, is_stream_read=False):
             "HerdCreation": [{"id": "taken", "dev_euis": [dev_eui]}],
             "HerdJoin": [{"dev_euis": [dev_eui]}],
             "HerdMerge": [{"herd_ids": ["taken"]}],
+            "TrackSettingsRequest": [{"retention_days": 60}],
             "HerdRename": [{"id": HERD_ID}],
             "StripRequest": [{"count": 2, "bearing_deg": 0}],
         }[schema.get("title") or schema["$ref"].rpartition("/")[2]]

@@ -61,6 +61,7 @@ ARGUMENTS = {
     "notifications add": f"b --to {WEBHOOK_URL}",
     "notifications set": "a --language es",
     "notifications remove": "a --confirm-discard",
+    "tracks retention": "60",
     "ranch update": "--name New",
     "people invite": "Luis",
     "people set-role": "{ranch_id} viewer",
@@ -87,6 +88,7 @@ ARGUMENTS = {
 }
 READING_VERBS = {"login", "list", "show", "log", "collars", "trace", "export", "keys", "key", "events"}
 READING_VERBS |= {"gateways", "ranches", "dawn", "find", "nodes", "signing-key", "check"}
+READING_VERBS |= {"summary", "records", "map"}
 # A forecast and a test message change no ranch, and poll for their results. `name-gateways` sends the
 # request of `cooperative set-gateway` for every unnamed gateway of the shared server.
 OMITTED_COMMANDS = {"forecast", "notifications test", "network-server name-gateways"}

@@ -76,6 +76,7 @@ WRITES = {
     ),
     f"POST {RANCH}/collars/{{dev_eui}}/rotate-key": Write(),
     "POST /v1/group-signing-key/rotate": Write(),
+    f"PUT {RANCH}/track-settings": Write({"retention_days": 7}, {"retention_days": 60}),
     f"POST {RANCH}/herds": Write({"id": "a"}, {"id": "b"}),
     f"PATCH {RANCH}/herds/{{herd_id}}": Write({"id": "a"}, {"id": "b"}),
     f"DELETE {RANCH}/herds/{{herd_id}}": Write(herd_id="empty"),

@@ -41,7 +41,9 @@ def backend(tmp_path_factory):
 @pytest.fixture
 def empty_ranch(browser, backend):
     with browser.new_context() as context:
-        yield ConsoleRanch(backend, context.request)
+        ranch = ConsoleRanch(backend, context.request)
+        yield ranch
+        ranch.forget_fences()
 
 
 @pytest.fixture

@@ -48,6 +48,8 @@ ESTIMATE = Estimate(400, ESTIMATED_DURATION_S, 450, 1200)
 HERD_ID = "heifers"
 WEST_PADDOCK = make_polygon(make_rectangle(0, 0, 200, 200))
 EAST_PADDOCK = make_polygon(make_rectangle(300, 0, 600, 200))
+# The ranches of a module have the same land, so each would be warned of the herds of earlier tests.
+FORGET_FENCES = "DELETE FROM herd_fences WHERE herd_key IN (SELECT herd_key FROM herds WHERE ranch_id = $1)"
 
 _indexes = itertools.count(1)
 
@@ -248,6 +250,7 @@ async def create_sample_ranch(server):
             yield SampleRanch(
                 server, database, ranch_id, token, dev_euis, client.select_ranch(ranch_id), admin
             )
+        await database.commit(FORGET_FENCES, ranch_id)
 
 
 async def accept_code(server, code, current_token=None, device_name="Phone", query=""):

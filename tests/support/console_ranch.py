@@ -12,6 +12,7 @@ from cuesta.api.stalled_writes import PAUSE_REASON
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import snap_point
+from tests.support.api import FORGET_FENCES, open_database
 from tests.support.node_harness import start_harness
 from tests.support.shapes import convert_offset, make_polygon, make_rectangle
 from tests.support.uplinks import encode_uplink_copies
@@ -58,6 +59,16 @@ class ConsoleRanch:
             self.add_collar(animal_id, herd_id)
         for name, bounds in PADDOCKS.items():
             self.put_feature(f"paddocks/{name}", name, bounds)
+
+    def run_with_database(self, function):
+        async def run_function():
+            async with open_database(self._backend.cluster.database.url) as database:
+                return await function(database)
+
+        return self._backend.portal.call(run_function)
+
+    def forget_fences(self):
+        self.run_with_database(lambda database: database.commit(FORGET_FENCES, self.id))
 
     def call_api(self, method, path, token=None, **body):
         url = f"{self._backend.cluster.url}/v1/ranches/{self.id}{path}"

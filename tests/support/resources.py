@@ -4,6 +4,7 @@ from datetime import UTC, datetime, timedelta
 
 from cuesta.protocol.records import CollarDetails
 from tests.support.api import EAST_PADDOCK, WEST_PADDOCK, allocate_dev_euis
+from tests.support.shapes import make_polygon, make_rectangle
 
 RANCH = "/v1/ranches/{ranch_id}"
 TOMORROW = datetime.now(UTC) + timedelta(days=1)
@@ -12,6 +13,7 @@ FEATURES = {
     "paddocks": EAST_PADDOCK,
     "hazards": {"type": "LineString", "coordinates": [[10, 10], [10, 10.01]]},
     "water-points": {"type": "Point", "coordinates": [10, 10]},
+    "boundaries": make_polygon(make_rectangle(-1000, -1000, 2000, 1000)),
 }
 
 

@@ -1,4 +1,4 @@
-"""Routes for paddocks, hazards and water points."""
+"""Routes for paddocks, hazards, water points and boundaries."""
 
 import asyncio
 from collections.abc import Sequence
@@ -12,6 +12,7 @@ from cuesta.api.map_changes import MapRisks, assess_features, save_features
 from cuesta.api.operations import DryRun, select_deletion_body
 from cuesta.api.paging import Cursor, Limit, build_page
 from cuesta.api.route_class import RANCH_PATH, create_router
+from cuesta.geometry.coordinates import split_geometry
 from cuesta.geometry.geojson import format_fence, measure_area_ha, parse_fence
 from cuesta.geometry.landmarks import parse_landmark_geometry
 from cuesta.schema.base import DEFAULT_PAGE_SIZE, Page, RanchId, ResourceId
@@ -25,7 +26,7 @@ from cuesta.storage.ranches.features import FeatureKey, FeatureRecord
 def create_feature_router(kind: FeatureKind) -> APIRouter:
     router = create_router("map", f"{RANCH_PATH}/{COLLECTION_PATHS[kind]}")
 
-    @router.get("", name=f"list_{kind}s")
+    @router.get("", name=f"list_{COLLECTION_PATHS[kind].replace('-', '_')}")
     async def list_features(
         context: Context, ranch_id: RanchId, cursor: Cursor = None, limit: Limit = DEFAULT_PAGE_SIZE
     ) -> Page[Feature]:
@@ -97,6 +98,8 @@ async def _change_feature(
 
 
 def _build_record(kind: FeatureKind, feature_id: str, request: FeatureRequest) -> FeatureRecord:
+    if kind == "boundary":
+        split_geometry(request.geometry, ["Polygon"])
     if kind != "paddock":
         return FeatureRecord(feature_id, kind, request.name, parse_landmark_geometry(request.geometry), None)
     fence = parse_fence(request.geometry)

@@ -12,6 +12,7 @@ from cuesta.risk.inputs import MapFeature
 from cuesta.risk.warnings import Finding, RiskWarning, build_warnings
 from cuesta.schema.changes import HazardConflict
 from cuesta.storage.connection.database import Connection
+from cuesta.storage.grazing.paddocks import keep_former_outlines
 from cuesta.storage.plans.edit_records import fetch_edits
 from cuesta.storage.ranches import features
 from cuesta.storage.ranches.event_log import NewEvent, append_events
@@ -31,6 +32,7 @@ async def assess_features(
 ) -> MapRisks:
     """Return the risks of saving `records` and deleting `deleted_keys`. A repetition has the same risks."""
     saved_features = _convert_records(each for each in records if each.kind != "water_point")
+    saved_features += _convert_records(await _list_other_parcels(ranch, records, deleted_keys))
     deleted_ids = {each.feature_id for each in deleted_keys if each.kind == "paddock"}
     if not (saved_features or deleted_ids):
         return MapRisks()
@@ -49,6 +51,7 @@ async def save_features(
     # With the ranch's lock, either this change or a concurrent operation sees the other one and warns.
     ranch = await lock_ranch(connection, ranch_id, context.clock.get_time(ranch_id))
     risks = await assess_features(ranch, records, deleted_keys)
+    await keep_former_outlines(ranch, records, deleted_keys)
     await features.change_features(connection, ranch_id, records, deleted_keys)
     first_conflicts = {(each.herd_id, each.hazard_name): each for each in reversed(risks.conflicts)}
     events = []
@@ -58,6 +61,17 @@ async def save_features(
         events.append(NewEvent(ranch_id, "hazard_conflict", ranch.now, None, each.edit_id, details))
     await append_events(connection, events)
     return risks
+
+
+async def _list_other_parcels(
+    ranch: RanchSnapshot, records: Sequence[FeatureRecord], deleted_keys: Sequence[FeatureKey]
+) -> list[FeatureRecord]:
+    """A boundary is the union of its parcels, so a change of one is assessed with all the others."""
+    keys = [*deleted_keys, *((each.kind, each.id) for each in records)]
+    if not (changed_ids := {feature_id for kind, feature_id in keys if kind == "boundary"}):
+        return []
+    parcels = await features.fetch_features(ranch.connection, ranch.ranch_id, ["boundary"])
+    return [each for each in parcels if each.id not in changed_ids]
 
 
 def _convert_records(records: Iterable[FeatureRecord]) -> list[MapFeature]:

@@ -27,7 +27,7 @@ from cuesta.schema.base import (
     RanchId,
     ResourceId,
 )
-from cuesta.schema.features import FeatureKind
+from cuesta.schema.features import ProofFeatureKind
 from cuesta.schema.notifications import Language
 from cuesta.schema.proof import Proof, ProofSubject, PublicKeys
 from cuesta.storage.connection.database import BULK_TIMEOUT_S
@@ -115,7 +115,7 @@ async def _build_proof(context: ApiContext, ranch_id: str, subject: ProofSubject
             earlier_periods = [period for period in periods if period.ended_at <= start]
             if earlier_periods and not evidence.periods and not (subject.herd_id or subject.herd_key):
                 evidence.periods.append(max(earlier_periods, key=lambda period: period.ended_at))
-        features = await fetch_features(ranch.connection, ranch_id, get_args(FeatureKind))
+        features = await fetch_features(ranch.connection, ranch_id, get_args(ProofFeatureKind))
     return await asyncio.to_thread(
         lambda: sign_statement(
             build_statement(record, subject, evidence, features, start, end, now),

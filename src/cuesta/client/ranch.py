@@ -3,10 +3,11 @@
 import asyncio
 from collections.abc import AsyncIterator
 from dataclasses import replace
-from datetime import datetime
+from datetime import date, datetime
 
 from cuesta.client.destinations import DestinationClient
 from cuesta.client.inventory import InventoryClient
+from cuesta.client.land import LandClient, encode_period
 from cuesta.client.operations import PlanOperations
 from cuesta.client.people import PeopleClient
 from cuesta.client.welfare import WelfareClient
@@ -66,6 +67,10 @@ class RanchClient(PlanOperations):
     def inventory(self) -> InventoryClient:
         return InventoryClient(self._root, self._root / "inventory")
 
+    @property
+    def land(self) -> LandClient:
+        return LandClient(self._root)
+
     def select_dry_run(self) -> PlanOperations:
         """Return the operations on plans as dry runs, which save nothing."""
         return PlanOperations(replace(self._root, write_query={"dry_run": True}))
@@ -119,9 +124,8 @@ class RanchClient(PlanOperations):
     async def get_delivery_trace(self, dev_eui: str) -> DeliveryTrace:
         return await (self._locate_collar(dev_eui) / "trace").get(DeliveryTrace)
 
-    async def get_track(self, name: str, start: datetime | None = None, end: datetime | None = None) -> Track:
-        times = {"from": start and start.isoformat(), "to": end and end.isoformat()}
-        return await (self._locate_collar(name) / "positions").get(Track, **times)
+    async def get_track(self, name: str, start: date | None = None, end: date | None = None) -> Track:
+        return await (self._locate_collar(name) / "positions").get(Track, **encode_period(start, end))
 
     async def get_collar_changes(self, cursor: str | None = None, limit: int | None = None) -> CollarChanges:
         return await (self._root / "collar-changes").get(CollarChanges, cursor=cursor, limit=limit)

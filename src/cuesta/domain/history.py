@@ -82,6 +82,17 @@ class Interval(NamedTuple):
         return self.withdrawn_at < math.inf and not self.is_reissued and start <= self.due_from <= end
 
 
+def join_spans(spans: Iterable[Span]) -> list[Span]:
+    """Return the union of `spans`, in time order."""
+    joined: list[Span] = []
+    for span in sorted(spans):
+        if joined and span.start <= joined[-1].end:
+            joined[-1] = Span(joined[-1].start, max(joined[-1].end, span.end))
+        else:
+            joined.append(span)
+    return joined
+
+
 def merge_periods(periods: Iterable[Period]) -> list[Period]:
     """Join each period that ended without a reason with the next, and extend each `wearing`.
 

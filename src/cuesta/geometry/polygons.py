@@ -166,7 +166,7 @@ def _list_containments(fence: Fence, points: NDArray[np.int64]) -> list[bool]:
         return [fence.contains((longitude, latitude)) for longitude, latitude in points.tolist()]
     shell, *holes = _unwrap_rings(fence.rings)
     polygon = Polygon(shell, holes)
-    longitudes = _unwrap_longitudes(points[:, 0], shell[0, 0])
+    longitudes = unwrap_grid_longitudes(points[:, 0], shell[0, 0])
     is_inside = np.ravel(shapely.contains_xy(polygon, longitudes, points[:, 1]))
     # A collar assigns each point of the boundary to one side.
     for index in np.flatnonzero(shapely.intersects_xy(polygon, longitudes, points[:, 1]) != is_inside):
@@ -187,10 +187,10 @@ def is_covered(inner: Fence, outer: Fence, margin_m: float = 0) -> bool:
 def _unwrap_rings(rings: Sequence[Ring]) -> list[Coordinates]:
     arrays = [np.array(ring, float) for ring in rings]
     for array in arrays:
-        array[:, 0] = _unwrap_longitudes(array[:, 0], rings[0][0][0])
+        array[:, 0] = unwrap_grid_longitudes(array[:, 0], rings[0][0][0])
     return arrays
 
 
-def _unwrap_longitudes(longitudes: NDArray[Any], origin: float) -> NDArray[Any]:
+def unwrap_grid_longitudes(longitudes: NDArray[Any], origin: float) -> NDArray[Any]:
     """Return the equivalent grid longitudes that are nearest to `origin`."""
     return np.asarray((longitudes - (origin - HALF_TURN)) % (2 * HALF_TURN) + (origin - HALF_TURN))

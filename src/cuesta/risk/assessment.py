@@ -47,7 +47,9 @@ def assess_features(
     return [
         finding
         for finding in assess_plans(plans, ranch_map, circumstances)
-        if finding.risk.hazards or dict(finding.risk.details).get("paddock_id") in paddock_ids
+        if finding.risk.hazards
+        or finding.risk.code == "leaves_boundary"
+        or dict(finding.risk.details).get("paddock_id") in paddock_ids
     ]
 
 
@@ -122,6 +124,8 @@ def _find_land_risks(content: MoveContent, ranch_map: RanchMap, *, is_pending: b
     overlapping, nearby = ranch_map.hazards.find_near_fence(content.fence)
     yield from list_hazard_risks("hazard_overlap", "danger", overlapping)
     yield from list_hazard_risks("hazard_nearby", "caution", nearby)
+    if ranch_map.boundary and (position := ranch_map.boundary.find_outside_position(content.fence)):
+        yield Risk("leaves_boundary", "caution", locations=(position,))
     if content.paddock_id is None or not is_pending:
         return
     paddock = ranch_map.paddocks.get(content.paddock_id)

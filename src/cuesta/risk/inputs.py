@@ -9,6 +9,7 @@ from typing import NamedTuple
 from cuesta.domain.holdings import Holdings
 from cuesta.domain.suspensions import ForfeitedMove
 from cuesta.domain.timelines import Move
+from cuesta.geometry.boundaries import Boundary
 from cuesta.geometry.geojson import parse_fence
 from cuesta.geometry.hazards import HazardIndex
 from cuesta.protocol.fence import NO_FENCE, Fence
@@ -33,7 +34,7 @@ class Paddock:
 
 
 class RanchMap:
-    """The hazards and the paddocks of a ranch. It is immutable."""
+    """The hazards, the paddocks and the boundary of a ranch. It is immutable."""
 
     def __init__(self, features: Iterable[MapFeature] = ()) -> None:
         features = list(features)
@@ -44,6 +45,7 @@ class RanchMap:
             for each in features
             if each.kind == "paddock"
         }
+        self.boundary = Boundary([each.geojson_text for each in features if each.kind == "boundary"])
         self.geojson_length = sum(len(each.geojson_text) for each in features)
 
 

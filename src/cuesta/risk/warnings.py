@@ -61,6 +61,8 @@ _MESSAGES: dict[str, str | None] = {
     "paddock_changed": "Paddock {name} was redrawn, but these moves still have its former outline.",
     "strip_outside_paddock": "Paddock {name} was redrawn, and these strips now reach beyond it.",
     "paddock_deleted": "Paddock {name} was deleted from the map, but these moves still happen.",
+    "leaves_boundary": "The fence reaches more than 5 m beyond the ranch's boundary.",
+    "overlaps_other_ranch": "The fence overlaps a fence that a herd of another ranch has at that time.",
     "no_water": None,
     "acute_corner": None,
     "narrow_corridor": None,
@@ -70,6 +72,7 @@ _MESSAGES: dict[str, str | None] = {
     "drops_moves": "Scheduled moves that this edit drops: {count}.",
     "replaces_individual_fences": "Individual fences that this edit replaces: {count}.",
     "keeps_individual_fences": "Collars that keep their individual fence: {count}.",
+    "overlaps_herd": "The fence overlaps a fence that herd {other_herd_id} has at that time.",
 }
 # These are the further parts of a message, by the `reason` detail of its risk.
 _REASON_TEXTS = {

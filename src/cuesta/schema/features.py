@@ -1,4 +1,4 @@
-"""A ranch's map: named paddocks, hazards and water points."""
+"""A ranch's map: named paddocks, hazards, water points and the parcels of its boundary."""
 
 import hashlib
 import re
@@ -11,13 +11,15 @@ from cuesta.schema.base import EXAMPLE_POLYGON, MAX_ID_LENGTH, Geometry, Name, R
 from cuesta.schema.changes import HazardConflict
 from cuesta.schema.warnings import AssessedResult
 
-FeatureKind = Literal["paddock", "hazard", "water_point"]
+ProofFeatureKind = Literal["paddock", "hazard", "water_point"]
+FeatureKind = Literal[ProofFeatureKind, "boundary"]
 ExportFormat = Literal["geojson", "kml"]
 
 COLLECTION_PATHS: dict[FeatureKind, str] = {
     "paddock": "paddocks",
     "hazard": "hazards",
     "water_point": "water-points",
+    "boundary": "boundaries",
 }
 
 

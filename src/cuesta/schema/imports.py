@@ -60,6 +60,7 @@ class MapImportOptions(ImportOptions):
     paddocks: Numbers = ""
     hazards: Numbers = ""
     water_points: Numbers = ""
+    boundaries: Numbers = ""
     exclusion_zones: Numbers = ""
     approve_simplification: bool = Field(default=False, description="Approves all repairs.")
     replace: bool = Field(default=False, description="Approves all changes to saved features.")

@@ -9,7 +9,7 @@ from pydantic.dataclasses import dataclass
 
 from cuesta.schema.base import ResponseModel
 from cuesta.schema.edits import EditKind
-from cuesta.schema.features import FeatureKind
+from cuesta.schema.features import ProofFeatureKind
 
 _ENTRY_CONFIG = ConfigDict(json_schema_serialization_defaults_required=True)
 
@@ -126,7 +126,7 @@ class ProofIncident(ResponseModel):
 class ProofFeature(ResponseModel):
     """A simplified part of the ranch's map near the fences, at the time of issue."""
 
-    kind: FeatureKind
+    kind: ProofFeatureKind
     name: str
     shape: Literal["point", "line", "polygon"]
     rings: list[list[tuple[int, int]]] = Field(description="A point or a line has one.")

@@ -1,4 +1,4 @@
-"""The import of paddocks, hazards and water points."""
+"""The import of paddocks, hazards, water points and boundaries."""
 
 import asyncio
 from collections import defaultdict
@@ -39,7 +39,7 @@ async def import_paddocks(
     attempt: KeyedAttempt,
     options: Annotated[MapImportOptions, Query()],
 ) -> ImportResult:
-    """Preview or save the paddocks, hazards and water points of a map."""
+    """Preview or save the paddocks, hazards, water points and boundaries of a map."""
     file = await _read_file(await request.body(), options)
     await _add_hazard_notes(context, ranch_id, file.items)
     if options.dry_run:
@@ -79,6 +79,7 @@ async def _read_file(content: bytes, options: MapImportOptions) -> MapFile:
         "paddock": options.paddocks,
         "hazard": options.hazards,
         "water_point": options.water_points,
+        "boundary": options.boundaries,
         "exclusion_zone": options.exclusion_zones,
         None: options.skip,
     }

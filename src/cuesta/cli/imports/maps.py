@@ -1,4 +1,4 @@
-"""``import`` of ``cuesta paddocks``, ``cuesta hazards`` and ``cuesta water-points``."""
+"""``import`` of ``cuesta paddocks`` and of the commands for the other kinds of features."""
 
 from collections.abc import Callable
 from functools import partial
@@ -27,6 +27,7 @@ def create_import_command(kind: FeatureKind) -> Callable[..., None]:
         hazards: flow.NumbersOption = "",
         water_points: flow.NumbersOption = "",
         exclusion_zones: flow.NumbersOption = "",
+        boundaries: flow.NumbersOption = "",
         skip: flow.NumbersOption = "",
         approve_simplification: Annotated[
             bool, typer.Option("--approve-simplification", help="Approve all repairs.")
@@ -45,6 +46,7 @@ def create_import_command(kind: FeatureKind) -> Callable[..., None]:
             hazards=hazards,
             water_points=water_points,
             exclusion_zones=exclusion_zones,
+            boundaries=boundaries,
             skip=skip,
             approve_simplification=approve_simplification,
             replace=replace,

@@ -1,4 +1,4 @@
-"""``cuesta paddocks``, ``cuesta hazards`` and ``cuesta water-points``."""
+"""``cuesta paddocks``, ``cuesta hazards``, ``cuesta water-points`` and ``cuesta boundaries``."""
 
 from collections.abc import Sequence
 from difflib import get_close_matches
@@ -14,6 +14,7 @@ from cuesta.cli.imports.maps import create_import_command
 from cuesta.cli.ranch.review import DryRunOption, Review, YesOption, run_change
 from cuesta.client.ranch import RanchClient
 from cuesta.schema.features import (
+    COLLECTION_PATHS,
     ExportFormat,
     Feature,
     FeatureKind,
@@ -59,9 +60,9 @@ async def get_feature_id(ranch: RanchClient, kind: FeatureKind, name: str) -> st
 
 def _create_app(kind: FeatureKind) -> typer.Typer:
     app = typer.Typer()
-    noun = kind.replace("_", " ")
+    noun, plural = kind.replace("_", " "), COLLECTION_PATHS[kind].replace("-", " ")
 
-    @app.command("list", help=f"List the {noun}s.")
+    @app.command("list", help=f"List the {plural}.")
     @api_command
     async def list_features(session: Session) -> None:
         await session.print_items((await session.select_ranch()).list_features(kind), _COLUMNS)
@@ -107,16 +108,14 @@ def _create_app(kind: FeatureKind) -> typer.Typer:
             deleted=feature_id,
         )
 
-    app.command("import", help=f"Import the {noun}s of a map, after a preview.")(create_import_command(kind))
+    app.command("import", help=f"Import the {plural} of a map, after a preview.")(create_import_command(kind))
 
-    @app.command("export", help=f"Export all {noun}s.")
+    @app.command("export", help=f"Export all {plural}.")
     @api_command
     async def export_features(
         session: Session,
         file: Annotated[Path, typer.Argument(help="A .geojson or .kml file to write.")],
-        whole_map: Annotated[
-            bool, typer.Option("--whole-map", help="Export all three kinds of features.")
-        ] = False,
+        whole_map: Annotated[bool, typer.Option("--whole-map", help="Export all kinds of features.")] = False,
     ) -> None:
         file_format = _EXPORT_FORMATS.get(file.suffix.lower())
         if file_format is None:
@@ -131,3 +130,4 @@ def _create_app(kind: FeatureKind) -> typer.Typer:
 paddocks_app = _create_app("paddock")
 hazards_app = _create_app("hazard")
 water_points_app = _create_app("water_point")
+boundaries_app = _create_app("boundary")

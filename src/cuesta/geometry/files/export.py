@@ -27,7 +27,7 @@ def export_geojson(features: Iterable[SavedFeature]) -> bytes:
         {
             "type": "Feature",
             "properties": {"name": feature.name, "kind": feature.kind, "area_ha": feature.area_ha},
-            "geometry": _format_counterclockwise(feature.geometry),
+            "geometry": format_counterclockwise(feature.geometry),
         }
         for feature in features
     ]
@@ -39,10 +39,10 @@ def export_kml(features: Iterable[SavedFeature]) -> bytes:
     document = SubElement(root, "Document")
     for feature in features:
         placemark = SubElement(document, "Placemark")
-        SubElement(placemark, "name").text = _INVALID_IN_XML.sub("\N{REPLACEMENT CHARACTER}", feature.name)
+        SubElement(placemark, "name").text = clean_xml_text(feature.name)
         data = SubElement(SubElement(placemark, "ExtendedData"), "Data", name="kind")
         SubElement(data, "value").text = feature.kind
-        geometry = _format_counterclockwise(feature.geometry)
+        geometry = format_counterclockwise(feature.geometry)
         element = SubElement(placemark, geometry["type"])
         coordinates = geometry["coordinates"]
         if geometry["type"] == "Polygon":
@@ -67,11 +67,15 @@ def export_csv(header: Sequence[str], rows: Iterable[Sequence[object]]) -> bytes
     return output.getvalue().encode("utf-8-sig")
 
 
+def clean_xml_text(text: str) -> str:
+    return _INVALID_IN_XML.sub("\N{REPLACEMENT CHARACTER}", text)
+
+
 def _add_coordinates(parent: Element, positions: Iterable[Sequence[float]]) -> None:
     tuples = (",".join(np.format_float_positional(value, trim="-") for value in each) for each in positions)
     SubElement(parent, "coordinates").text = " ".join(tuples)
 
 
-def _format_counterclockwise(geometry: dict[str, Any]) -> dict[str, Any]:
+def format_counterclockwise(geometry: dict[str, Any]) -> dict[str, Any]:
     """Both RFC 7946 and KML ask for a counterclockwise outer ring."""
     return format_geometry(shapely.orient_polygons(shapely.transform(shape(geometry), unwrap_longitudes)))

@@ -1,4 +1,4 @@
-"""Writes the positions of this node's ranches, and has each ranch's packed once an hour."""
+"""Writes the positions of this node's ranches, and has each ranch's packed and erased."""
 
 from zlib import crc32
 
@@ -7,7 +7,12 @@ from cuesta.node.ranches.registry import Ranches
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.tracks.blocks import HOUR_S
-from cuesta.storage.tracks.writing import append_positions, pack_positions
+from cuesta.storage.tracks.packing import (
+    erase_transferred_positions,
+    list_ranches_with_erasures,
+    pack_positions,
+)
+from cuesta.storage.tracks.writing import append_positions
 
 WRITE_INTERVAL_S = 10.0
 PACKING_INTERVAL_S = 60.0
@@ -40,3 +45,9 @@ class TrackWrites:
             if hour != self._packed_hours.setdefault(ranch_id, hour):
                 self._packed_hours[ranch_id] = hour  # A ranch that fails must not delay the others.
                 await pack_positions(self._database.background, ranch_id, now)
+
+    async def erase_transferred_positions(self) -> None:
+        database = self._database.background
+        owned_ids = {ranch.ranch_id for ranch in self._ranches.list_owned()}
+        for ranch_id in sorted(owned_ids and owned_ids & await list_ranches_with_erasures(database)):
+            await erase_transferred_positions(database, ranch_id)

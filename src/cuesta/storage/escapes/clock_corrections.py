@@ -30,6 +30,7 @@ _HISTORY_TIMES = [
     ("collars", _OF_RANCH, ["registered_at", "retired_at", "stolen_at"]),
     ("periods", _OF_RANCH, ["started_at", "ended_at"]),
     ("versions", _OF_RANCH, ["assigned_at", "withdrawn_at"]),
+    ("former_paddocks", _OF_RANCH, ["replaced_at"]),
 ]
 _CONTACT_TIMES = [
     ("contacts", _OF_COLLARS, ["seen_at", "reported_at", "stored_reported_at", "position_at"]),

@@ -17,6 +17,7 @@ from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
 from cuesta.storage.connection.nodes import read_database_time
 from cuesta.storage.contacts.first_contacts import DELETE_EXPIRED_FIRST_CONTACTS
 from cuesta.storage.errors import PreemptedError
+from cuesta.storage.grazing.stays import archive_stays
 from cuesta.storage.maintenance.receipt_packing import build_block_trim, write_receipt_history
 from cuesta.storage.plans.change_records import fetch_last_changes, fetch_patches
 from cuesta.storage.plans.loading import load_plans
@@ -236,7 +237,8 @@ async def _prune_plans(database: Database, ranch_id: str, cutoff: float) -> int:
 
 
 async def _prune_versions(database: Database, ranch_id: str, cutoff: float) -> None:
-    async with write_ranch(database, ranch_id, cutoff, BULK_TIMEOUT_S) as ranch:
+    async with write_ranch(database, ranch_id, cutoff, BULK_TIMEOUT_S, "preemptible") as ranch:
+        await archive_stays(ranch, cutoff)
         query = "UPDATE ranches SET pruned_until = greatest(pruned_until, $2) WHERE ranch_id = $1"
         await ranch.connection.execute(query, ranch_id, cutoff)
     async with database.read(BULK_TIMEOUT_S) as connection:

@@ -82,7 +82,7 @@ async def _move_row(ranch: LockedRanch, new_ranch: LockedRanch, dev_eui: str, he
         """
         WITH departure AS (
             INSERT INTO departures VALUES ($2, $1, $3)
-            ON CONFLICT (ranch_id, dev_eui) DO UPDATE SET revision = $3
+            ON CONFLICT (ranch_id, dev_eui) DO UPDATE SET revision = $3, has_positions = true
         ), collar AS (
             UPDATE collars SET ranch_id = $4, held_versions = '{}', held_fingerprints = '{}'
             WHERE dev_eui = $1

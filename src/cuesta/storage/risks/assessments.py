@@ -21,6 +21,7 @@ from cuesta.storage.plans.edit_records import Edit
 from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.ranches.ranch_maps import load_ranch_map
 from cuesta.storage.ranches.transactions import RanchSnapshot
+from cuesta.storage.risks.herd_overlaps import find_herd_overlaps
 from cuesta.storage.risks.holdings import fetch_herd_collars, fetch_holdings
 
 
@@ -50,6 +51,7 @@ async def assess_operation(
     findings = await compute_in_transaction(
         ranch.connection, assess_change, before, after, ranch_map, circumstances
     )
+    findings += await find_herd_overlaps(ranch, after, new_edits)
     is_herd_edit = kind in ("plan", "transit") or (kind == "edit" and bool(new_edits[0].herd_key))
     return [*findings, *assess_suspended_moves(before, after, circumstances, is_herd_edit)]
 
@@ -58,7 +60,7 @@ async def assess_map_change(
     ranch: RanchSnapshot, saved_features: Sequence[MapFeature], deleted_paddock_ids: Set[str]
 ) -> list[Finding]:
     plans = await load_plans(ranch, with_collars=False)
-    if not any(each.kind == "hazard" for each in saved_features):
+    if not any(each.kind in ("hazard", "boundary") for each in saved_features):
         paddock_ids = deleted_paddock_ids | {each.feature_id for each in saved_features}
         if not (herd_ids := await _find_herds_with_paddocks(ranch, plans, paddock_ids)):
             return []

@@ -7,12 +7,12 @@ from typing import NamedTuple
 import numpy as np
 from asyncpg import Record
 
-from cuesta.domain.history import Period
+from cuesta.domain.history import Period, Span, join_spans
 from cuesta.protocol.fence import Point
 from cuesta.storage.connection.threads import compute_in_transaction
 from cuesta.storage.ranches.transactions import RanchSnapshot
 from cuesta.storage.tracks.blocks import HOUR_S, decode_block, decode_entries, sort_positions
-from cuesta.storage.tracks.writing import RETENTION_S
+from cuesta.storage.tracks.fences import TrackFence, fetch_track_fences
 
 # A recent row can have delayed positions, of any earlier hour.
 _SELECT_ROWS = """
@@ -22,9 +22,10 @@ _SELECT_ROWS = """
     WHERE ranch_id = $1 AND hour >= $3 - 1 AND position(decode($2, 'hex') IN entries) > 0
 """
 # The transfer of a retired collar ends no period, and only starts one in the other ranch.
-_SELECT_TRANSFER_TIME = """
-    SELECT coalesce(max(CASE WHEN ranch_id = $1 THEN ended_at ELSE started_at END), 0) FROM periods
-    WHERE dev_eui = $2 AND (ranch_id <> $1 OR end_reason = 'transferred')
+_SELECT_LIMITS = """
+    SELECT coalesce(max(CASE WHEN ranch_id = $1 THEN ended_at ELSE started_at END), 0),
+        (SELECT stolen_at FROM collars WHERE dev_eui = $2 AND ranch_id = $1)
+    FROM periods WHERE dev_eui = $2 AND (ranch_id <> $1 OR end_reason = 'transferred')
 """
 
 
@@ -34,26 +35,37 @@ class TrackPoint(NamedTuple):
     dev_eui: str
 
 
-async def fetch_track(
-    ranch: RanchSnapshot, periods: Sequence[Period], start: float, end: float
-) -> list[TrackPoint]:
-    """Return the positions that were reported during `periods`, from `start` to `end`, in time order.
+class StoredTrack(NamedTuple):
+    """Both lists are in time order."""
 
-    A transfer hides all earlier positions of its collar.
+    points: list[TrackPoint]
+    fences: list[TrackFence]
+
+
+async def fetch_track(
+    ranch: RanchSnapshot, periods: Sequence[Period], start: float, end: float, name: str = ""
+) -> StoredTrack:
+    """Return the positions that were reported during `periods`, from `start` to `end`.
+
+    A transfer hides all earlier positions of its collar, also before they are erased. If `name` is the
+    DevEUI of a stolen collar, the track continues after the theft, when it may be on no animal.
     """
-    start = max(start, ranch.now - RETENTION_S)
-    points = set()
+    points, fences = set(), []
     for dev_eui in {period.dev_eui for period in periods}:
-        own_periods = [period for period in periods if period.dev_eui == dev_eui]
-        erased_at = await ranch.connection.fetchval(_SELECT_TRANSFER_TIME, ranch.ranch_id, dev_eui)
-        spans = [
-            (math.floor(max(period.started_at, start)), min(period.ended_at, end))
-            for period in own_periods
-            if period.ended_at > max(start, erased_at) and period.started_at <= end
-        ]
+        [(erased_at, stolen_at)] = await ranch.connection.fetch(_SELECT_LIMITS, ranch.ranch_id, dev_eui)
+        spans = join_spans(
+            Span(math.floor(max(period.started_at, start)), min(period.ended_at, end))
+            for period in periods
+            if period.dev_eui == dev_eui
+            and period.ended_at > max(start, erased_at)
+            and max(period.started_at, start) <= end
+        )
+        fences += await fetch_track_fences(ranch, dev_eui, spans)
+        if dev_eui == name.upper() and (stolen_at or math.inf) <= end:
+            spans.append(Span(math.floor(max(stolen_at, start)), end))
         if spans:
             points.update(await _fetch_collar_points(ranch, dev_eui, spans))
-    return sorted(points)
+    return StoredTrack(sorted(points), sorted(fences, key=lambda fence: fence[:4]))
 
 
 async def _fetch_collar_points(

@@ -24,4 +24,11 @@ export const FEATURE_KINDS = {
     saveLabel: translate("Save water point"),
     emptyText: translate("Mark water points to be warned when a fence contains none."),
   },
+  boundary: {
+    collection: "boundaries",
+    heading: translate("Ranch boundary"),
+    addLabel: translate("Add boundary"),
+    saveLabel: translate("Save boundary"),
+    emptyText: translate("Draw or import each parcel of the ranch to be warned when a fence leaves them."),
+  },
 };

@@ -55,6 +55,13 @@ export class Poller {
     onChange();
   }
 
+  /** Discard the data, because the request has changed, and load now. */
+  reset() {
+    Object.assign(this, { data: null, error: null, isCurrent: false });
+    this.#options.onChange();
+    this.refresh();
+  }
+
   /** Load now if `getKey()` has changed. Data that follows the pushed view thus needs no short interval. */
   checkKey() {
     if (!document.hidden && this.#options.getKey?.() !== this.#key) this.refresh();

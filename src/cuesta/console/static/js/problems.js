@@ -49,6 +49,7 @@ const PROBLEMS = {
   invalid_id: () => INVALID_ID_TEXT,
   invalid_destination: () => translate("The server cannot send to that address. Check how it is written."),
   forecast_running: () => translate("Simulating. This can take a few minutes."),
+  track_too_long: (parameters) => translate("A track has at most {limit} days. Choose a shorter period.", parameters),
   too_large: () => translate("This is too large for the server."),
 
   stale_version: describeConflict,

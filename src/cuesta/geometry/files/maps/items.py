@@ -8,7 +8,7 @@ from msgspec import Struct, field
 from cuesta.geometry.files.notes import Column, Note
 from cuesta.geometry.files.sandbox import call_worker, run_python
 
-Kind: TypeAlias = Literal["paddock", "hazard", "water_point", "exclusion_zone"]
+Kind: TypeAlias = Literal["paddock", "hazard", "water_point", "exclusion_zone", "boundary"]
 Status: TypeAlias = Literal["new", "repaired", "changed", "unchanged", "merged", "skipped", "unusable"]
 
 KINDS: tuple[Kind, ...] = get_args(Kind)

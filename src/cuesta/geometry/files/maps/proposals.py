@@ -64,6 +64,8 @@ def propose_geometries(items: Sequence[MapItem], parts: Sequence[Part]) -> None:
                     repairs.append(repair)
             elif item.kind in ("hazard", "water_point") and part.shape is not None:
                 _propose_landmark(item, part, part.shape)
+            elif item.kind == "boundary":
+                _propose_landmark(item, part, enclose_area(part))
     _complete_repairs(repairs)
     for item, part in pairs:
         item.notes += part.notes

@@ -9,10 +9,13 @@ const { confirmed, waiting, unassigned, faulty, escaped } = ANIMAL_SYMBOLS;
 
 const GATEWAY_STYLE = { color: "#1b241e", weight: 2, fillOpacity: 1, radius: 7 };
 
+export const DENSITY_COLORS = ["#fee391", "#fec44f", "#fe9929", "#d95f0e", "#993404"];
+
 export const SHAPE_STYLES = {
   paddock: { color: "#8b9484", weight: 1.25, fillColor: "#fff", fillOpacity: 0.25 },
   target: { stroke: false, fillOpacity: 0 },
   hazard: { color: faulty.color, weight: 2, opacity: 0.6, fillOpacity: 0.15 },
+  boundary: { color: "#7a4a1e", weight: 2.5, dashArray: "12 5 2 5", fill: false, className: "ranch-boundary" },
   water_point: { color: "#0b7fab", weight: 2, fillOpacity: 0.4, radius: 7 },
   confirmed: { color: confirmed.color, weight: 2.5, fillOpacity: 0.1 },
   unconfirmed: { color: waiting.color, weight: 2.5, dashArray: "7 6", fillOpacity: 0.08 },
@@ -32,6 +35,15 @@ export const SHAPE_STYLES = {
   gateway_good: { ...GATEWAY_STYLE, fillColor: confirmed.color },
   gateway_waiting: { ...GATEWAY_STYLE, fillColor: waiting.color },
   gateway_bad: { ...GATEWAY_STYLE, fillColor: faulty.color },
+  track: { color: "#6a35c2", weight: 2.5, opacity: 0.9, className: "track-line" },
+  track_point: { color: "#6a35c2", weight: 1, fillOpacity: 1, radius: 3.5 },
+  track_fence: { color: confirmed.color, weight: 2.5, fillOpacity: 0.1, className: "track-fence" },
+  ...Object.fromEntries(
+    DENSITY_COLORS.map((fillColor, level) => [
+      `density_${level}`,
+      { stroke: false, fillColor, fillOpacity: 0.75, className: "density-cell" },
+    ]),
+  ),
   device: { color: "#fff", weight: 3, fillColor: "#2f6fde", fillOpacity: 1, radius: 8 },
 };
 

@@ -9,22 +9,28 @@ import { locateCollar } from "./coordinates.js";
 import { createLegend } from "./legend.js";
 import { ShapeMap } from "./shape-map.js";
 
+const NO_ANIMALS = { herds: [], collars: [], pens: [] };
+
 export class RanchMap extends ShapeMap {
   #animalLayer = new AnimalLayer(this.leaflet);
   #ranchGeometries = [];
+  #state = null;
 
   constructor(signal, importHref) {
     super(signal, { title: translate("Where is your ranch?"), importHref });
     this.addControl("bottomright", createLegend());
   }
 
-  showState({ herds, collars, features, gateways, pens }) {
+  showState(state) {
+    this.#state = state;
+    const isPast = this.element.classList.contains("past");
+    const { herds, collars, features, gateways, pens } = isPast ? { ...state, ...NO_ANIMALS } : state;
     const located = collars.filter((collar) => collar.position);
     const points = located.map(locateCollar);
     const featureShapes = features.map(({ geometry, kind, name }) => ({
       geometry,
       style: kind,
-      label: name,
+      label: kind !== "boundary" && name,
     }));
     const fenceShapes = [...herds.flatMap(listFenceShapes), ...pens.map(createPenShape)];
     this.#ranchGeometries = [...points, ...[...featureShapes, ...fenceShapes].map((shape) => shape.geometry)];
@@ -35,6 +41,16 @@ export class RanchMap extends ShapeMap {
     const latLngs = points.map((point) => this.frame.toLatLngs(point.coordinates));
     this.#animalLayer.setAnimals(located.map((collar, index) => ({ collar, latLng: latLngs[index] })));
     this.labelLayer.setAnimalPositions(latLngs);
+  }
+
+  /** Hide the present animals and fences until `signal` aborts, so that none is taken for a past one. */
+  hidePresent(signal) {
+    const setPast = (isPast) => {
+      this.element.classList.toggle("past", isPast);
+      this.showState(this.#state);
+    };
+    setPast(true);
+    signal.addEventListener("abort", () => setPast(false));
   }
 
   /** Call `onTap(collar)` for each tap on an animal, until `signal` aborts. */

@@ -40,6 +40,7 @@ export const RANCH_ROUTES = {
   animals: { tab: "animals", view: ["animals/animals.js", "createAnimalsView"] },
   animal: { tab: "animals", view: ["animals/animal.js", "createAnimalView"] },
   "animal-history": { tab: "animals", view: ["animals/history.js", "createAnimalHistoryView"], ...LIST },
+  track: { tab: "animals", view: ["land/track.js", "createTrackView"] },
   pen: { tab: "animals", view: ["animals/pen.js", "createPenView"], ...EDITOR },
   "collar-import": {
     tab: "animals",
@@ -48,6 +49,8 @@ export const RANCH_ROUTES = {
     role: "farmer",
   },
   paddocks: { tab: "paddocks", view: ["paddocks/paddocks.js", "createPaddocksView"] },
+  grazing: { tab: "paddocks", view: ["land/grazing.js", "createGrazingView"] },
+  "track-retention": { tab: "more", view: ["land/retention.js", "createRetentionView"], ...LIST, role: "owner" },
   feature: { tab: "paddocks", view: ["paddocks/feature.js", "createFeatureView"], ...EDITOR },
   "paddock-import": { tab: "paddocks", view: ["paddock-import.js", "createPaddockImportView"], ...EDITOR },
   ...GATEWAY_ROUTES,

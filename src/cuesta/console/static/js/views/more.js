@@ -14,6 +14,7 @@ const LINKS = {
   notifications: [translate("Notifications"), translate("Who is told when something is wrong")],
   people: [translate("People"), PEOPLE_DETAIL],
   staff: [translate("Staff"), PEOPLE_DETAIL],
+  "track-retention": [translate("Keeping tracks"), translate("For how long the animals' positions are kept")],
   networks: [translate("Networks"), translate("The network servers, and the ranches of each")],
   nodes: [translate("Servers")],
   "access-log": [translate("Access log"), translate("Who changed access, keys and notifications")],
@@ -21,7 +22,7 @@ const LINKS = {
 };
 
 export function createRanchMenuView(context) {
-  const ownerRoutes = hasRole(context.session.identity, "owner") ? ["people", "access-log"] : [];
+  const ownerRoutes = hasRole(context.session.identity, "owner") ? ["people", "access-log", "track-retention"] : [];
   return createMenuView(context, ["notifications", ...ownerRoutes]);
 }
 

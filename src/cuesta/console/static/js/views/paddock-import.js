@@ -17,6 +17,7 @@ const KINDS = {
     style: "exclusion",
     label: translate("As an exclusion zone"),
   },
+  boundary: { parameter: "boundaries", style: "boundary", label: translate("As the ranch's boundary") },
   none: { parameter: "skip", style: "reference", label: translate("Leave out") },
 };
 

@@ -72,6 +72,7 @@ export function createAnimalView(context, devEui) {
       createAnimalFacts(context, collar, plan),
       createButtonRow(
         createLinkButton(translate("History and proof"), buildLink("animal-history", getAnimalName(collar))),
+        createLinkButton(translate("Track"), buildLink("track", collar.dev_eui)),
         context.canEdit && createActions(context, collar),
       ),
       createDeliveryTrace(context, collar, tracePoller),

@@ -34,6 +34,7 @@ export function createPaddocksView(context) {
     );
     patchChildren(
       element,
+      createLinkButton(translate("Grazing"), buildLink("grazing")),
       createButtonRow(
         canEdit && createLinkButton(translate("Import file"), buildLink("paddock-import")),
         exportButtons,
