@@ -11,10 +11,13 @@ import pytest
 from cuesta.api.views import hub, reads
 from cuesta.client.transport import ApiError
 from cuesta.domain.status import SILENCE_S
+from cuesta.protocol.fence import snap_point
+from cuesta.protocol.records import Condition, Rejection
 from cuesta.protocol.report import Containment
 from cuesta.protocol.tags import ReceiptKind
 from cuesta.schema.views import ViewUpdate
 from cuesta.storage.collars import change_feed, status_log
+from cuesta.storage.contacts.contacts import record_rejections, write_contacts
 from tests.support.api import (
     ADMIN_TOKEN,
     EAST_PADDOCK,
@@ -23,9 +26,12 @@ from tests.support.api import (
     join_by_invitation,
     open_database,
 )
+from tests.support.shapes import convert_offset
+from tests.support.storage import build_contact
 from tests.support.views import RanchCopy, follow_view
 
 TIMEOUT_S = 15
+ROUTINE_STATUS = {"containment": Containment.NO_FENCE, "reported_version": 0, "reported_stored_version": 0}
 NEVER = hub._Pace(1, 3600, 3600)
 
 
@@ -212,14 +218,80 @@ async def test_pruning_keeps_the_entries_since_its_previous_call(ranch):
             await pruner.prune_status_log()
 
 
-async def test_a_routine_report_is_not_logged(ranch):
-    await ranch.report_contact(ranch.dev_euis[0], age_s=300)
+async def report_fix(ranch, age_s, **fields):
+    """Write a contact of the first collar, which is routine if it repeats the previous one's status."""
+    seen_at, position = ranch.now - age_s, snap_point(*convert_offset(100, 100 + age_s / 10))
+    times = dict.fromkeys(("seen_at", "position_at", "reported_at", "stored_reported_at"), seen_at)
+    values = {"position": position, "ranch_id": ranch.id, "containment_reports": ()}
+    contact = build_contact(ranch.dev_euis[0], **ROUTINE_STATUS | times | values | fields)
+    await write_contacts(ranch.database, [contact])
+
+
+async def test_a_routine_report_is_logged_only_as_such(ranch):
+    await report_fix(ranch, 300)
     async with ranch.database.read() as connection:
         earlier = await change_feed.fetch_snapshot(connection)
-    await ranch.report_contact(ranch.dev_euis[0], offset_m=(150, 150), battery_percent=79)
+    await report_fix(ranch, 0, battery_percent=79)
     async with ranch.database.read() as connection:
         present = await change_feed.fetch_snapshot(connection)
-        assert await status_log.read_entries(connection, earlier, present, [ranch.id]) == []
+        entries = await status_log.read_entries(connection, earlier, present, [ranch.id])
+    assert entries == ([], [(ranch.id, ranch.dev_euis[:1])])
+
+
+async def test_a_routine_report_is_sent_as_telemetry_and_postpones_the_silence(ranch):
+    await report_fix(ranch, 600)
+    async with watch_ranch(ranch) as watcher:
+        for age_s in range(300, 0, -10):  # A reload sends whole collars.
+            await report_fix(ranch, age_s, battery_percent=age_s // 10, gateway_id=f"gateway-{age_s}")
+            if "telemetry" in (update := (await watcher.wait_until_equal(["id"]))[-1]):
+                break
+        assert [each["dev_eui"] for each in update["telemetry"]] == ranch.dev_euis[:1]
+        for offset_s, flags in [(-60, []), (60, ["silent"]), (-60, [])]:
+            ranch.set_time(
+                datetime.fromisoformat(update["telemetry"][0]["last_contact_at"])
+                + timedelta(seconds=SILENCE_S + offset_s)
+            )
+            await watcher.wait_until_equal(["id"])
+            assert watcher.copy.collars[ranch.dev_euis[0]]["flags"] == flags
+
+
+async def reject_reports(ranch):
+    rejection = Rejection(ranch.dev_euis[0], Condition.KEY_MISMATCH, ranch.now - 1000)
+    await record_rejections(ranch.database, [rejection], 1)
+
+
+async def confirm_later_version(ranch):
+    await ranch.acknowledge_edit(await ranch.move_herd(), ranch.dev_euis[:1])
+
+
+async def store_later_move(ranch):
+    edit = await ranch.move_herd(activate_at=datetime.now(UTC).replace(microsecond=0) + timedelta(hours=2))
+    await ranch.acknowledge_edit(edit, ranch.dev_euis[:1], ReceiptKind.STORED)
+
+
+async def await_silence(ranch):
+    ranch.set_time(datetime.now(UTC) + timedelta(seconds=SILENCE_S - 1100))
+
+
+@pytest.mark.parametrize("prepare", [reject_reports, confirm_later_version, store_later_move, await_silence])
+async def test_a_routine_report_that_changes_a_status_sends_the_whole_collar(ranch, prepare, stack):
+    await report_fix(ranch, 1200)
+    await prepare(ranch)
+    watcher = await stack.enter_async_context(watch_ranch(ranch))
+    for _ in range(2):  # A process's first tick reloads every view.
+        await watcher.read_update()
+    former = watcher.copy.collars[ranch.dev_euis[0]]
+    await report_fix(ranch, 200 if prepare is await_silence else -5)
+    await watcher.wait_until_equal(["id"])
+    collar = watcher.copy.collars[ranch.dev_euis[0]]
+    assert any(collar[name] != former[name] for name in ("flags", "status", "has_due_fence"))
+
+
+async def test_a_write_that_changes_no_status_is_pushed_too(ranch, without_turns, stack):
+    await report_fix(ranch, 300)
+    watcher = await watch_settled_ranch(stack, ranch)
+    await ranch.database.commit("UPDATE contacts SET longitude = 7 WHERE dev_eui = $1", ranch.dev_euis[0])
+    assert await watcher.wait_until_equal(["id"])
 
 
 @pytest.mark.parametrize("ending", ["revocation", "sign_out", "role_change"])

@@ -22,6 +22,8 @@ class RanchCopy:
         for dev_eui in update.get("removed_collars", ()):
             self.collars.pop(dev_eui, None)
         self.collars |= {collar["dev_eui"]: collar for collar in update.get("collars", ())}
+        for fields in update.get("telemetry", ()):
+            self.collars[fields["dev_eui"]] = self.collars[fields["dev_eui"]] | fields
         for herd_id in update.get("removed_herds", ()):
             del self.herds[herd_id]
         self.herds |= {herd["id"]: herd for herd in update.get("herds", ())}

@@ -14,6 +14,7 @@ from cuesta.schema.collars import Collar, ProbableCause
 from cuesta.schema.edits import CollarProgress
 from cuesta.schema.inventory import format_firmware_version
 from cuesta.storage.collars import collar_states
+from cuesta.storage.collars.telemetry import Telemetry
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.progress import edit_progress as progress
 
@@ -79,6 +80,16 @@ async def encode_collars(collars: Sequence[collar_states.Collar]) -> list[Raw]:
     ]
 
 
+def describe_telemetry(telemetry: Telemetry) -> dict[str, Any]:
+    """Return the fields of `CollarTelemetry` as values for `msgspec.json`."""
+    return {
+        "dev_eui": telemetry.dev_eui,
+        "battery_percent": telemetry.battery_percent,
+        "gateway_id": telemetry.gateway_id,
+        **_describe_position(telemetry),
+    }
+
+
 def _convert_time(seconds: float | None) -> datetime | None:
     return None if seconds is None else datetime.fromtimestamp(seconds, UTC)
 
@@ -104,16 +115,22 @@ def convert_collar_progress(entry: progress.CollarProgress) -> CollarProgress:
     )
 
 
-def _describe_contact(collar: collar_states.Collar, is_waiting: bool) -> dict[str, Any]:
+def _describe_position(collar: collar_states.Collar | Telemetry) -> dict[str, Any]:
     position = None
     if (point := collar.position) is not None:
         longitude, latitude = convert_to_degrees(point)
         position = {"longitude": longitude, "latitude": latitude}
     return {
-        "animal_id": collar.animal_id,
         "last_contact_at": _convert_time(collar.seen_at),
         "position": position,
         "position_at": _convert_time(collar.position_at) if position else None,
+    }
+
+
+def _describe_contact(collar: collar_states.Collar, is_waiting: bool) -> dict[str, Any]:
+    return {
+        "animal_id": collar.animal_id,
+        **_describe_position(collar),
         "probable_cause": _diagnose_delay(collar) if is_waiting and collar.retired_at is None else None,
     }
 

@@ -19,6 +19,7 @@ from cuesta.api.change_feed import encode_cursor
 from cuesta.api.herd_views import HerdRecord
 from cuesta.api.live_view import RanchView
 from cuesta.api.local_times import list_utc_offsets
+from cuesta.api.views.contacts import ViewContacts
 from cuesta.api.views.herds import HerdPlan, HerdView
 from cuesta.api.views.subscribers import HEARTBEAT_INTERVAL_S, Subscriber
 from cuesta.schema.views import RanchHeader
@@ -59,6 +60,7 @@ class WatchedRanch:
         self.mark: RanchMark | None = None
         self.checkpoint: Checkpoint | None = None  # Every change of a collar before it has been sent.
         self.logged_dev_euis: set[str] = set()  # Their changes of status have not been sent.
+        self.contacts = ViewContacts()
         self.herds: dict[str, HerdView] = {}
         self.report = OwnerReport(Raw(b"[]"), None)
         self.next_report: OwnerReport | None = None
@@ -122,8 +124,9 @@ class WatchedRanch:
         return {} if report.gateways == former.gateways else {"gateways": report.gateways}
 
     def apply_collars(
-        self, collars: Iterable[Collar], removed: Iterable[str], is_reset: bool, has_new_estimates: bool
+        self, collars: Sequence[Collar], removed: Sequence[str], is_reset: bool, has_new_estimates: bool
     ) -> Update:
+        self.contacts.apply_collars(collars, removed, is_reset)
         if is_reset:
             self._members.clear()
             self._member_counts.clear()

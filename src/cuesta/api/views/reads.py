@@ -7,13 +7,13 @@ first message comes from a snapshot that began after its request. So no status r
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec import Raw
 from pydantic_core import to_json
 
-from cuesta.api.collar_views import encode_collars
+from cuesta.api.collar_views import describe_telemetry, encode_collars
 from cuesta.api.context import ApiContext
 from cuesta.api.edit_views import fetch_estimates
 from cuesta.api.gateways import fetch_gateway_loads
@@ -24,6 +24,8 @@ from cuesta.schema.gateways import GatewayLoad
 from cuesta.storage.collars import change_feed, status_log
 from cuesta.storage.collars.change_feed import Changes, Position, Snapshot
 from cuesta.storage.collars.collar_states import Collar, fetch_collars_at
+from cuesta.storage.collars.telemetry import fetch_telemetry
+from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.connection.database import BULK_TIMEOUT_S
 from cuesta.storage.people.grants import find_ended_grants
 from cuesta.storage.plans.change_records import fetch_last_changes
@@ -68,15 +70,18 @@ async def run_tick(
             if view.reload_count == reload_count:
                 view.is_stale |= mark is None or mark != view.mark or mark.next_due_at <= times[ranch_id]
         current = [each.view for each in participants.values() if not each.view.is_stale]
-        swept = await change_feed.list_changed_dev_euis(
-            connection,
-            [(v.checkpoint, times[v.ranch_id]) for v in current if v.checkpoint and v.sweep_at <= started_at],
-        )
-        collar_times = {
-            dev_eui: times[view.ranch_id]
-            for view in current
-            for dev_eui in (*view.logged_dev_euis, *swept.get(view.ranch_id, ()))
+        sweeps = {
+            v.ranch_id: v.contacts.plan_sweep(v.logged_dev_euis, v.checkpoint.time, times[v.ranch_id])
+            for v in current
+            if v.checkpoint and v.sweep_at <= started_at
         }
+        collar_times = {
+            dev_eui: times[v.ranch_id]
+            for v in current
+            for dev_eui in (sweeps[v.ranch_id].whole_collars if v.ranch_id in sweeps else v.logged_dev_euis)
+        }
+        dev_euis = [dev_eui for sweep in sweeps.values() for dev_eui in sweep.telemetry]
+        telemetry = {each.dev_eui: each for each in await fetch_telemetry(connection, dev_euis)}
         changed: defaultdict[str, list[Collar]] = defaultdict(list)
         for collar in await fetch_collars_at(connection, collar_times):
             if collar.retired_at is None:
@@ -87,6 +92,12 @@ async def run_tick(
     for view in current:
         collars = changed.get(view.ranch_id, [])
         update: Update = {"collars": await _encode_pushed_collars(view, collars)}
+        sweep = sweeps.get(view.ranch_id)
+        reported = [telemetry[each] for each in sweep.telemetry if each in telemetry] if sweep else []
+        if reported and view.subscribers:
+            update["telemetry"] = [
+                describe_telemetry(each) async for batch in iterate_batches(reported) for each in batch
+            ]
         _, reload_count, report = participants[view.ranch_id]
         if view.reload_count != reload_count:
             continue
@@ -99,18 +110,22 @@ async def run_tick(
             update |= view.apply_report(report)
         if collars or report:
             update |= view.apply_collars(collars, (), is_reset=False, has_new_estimates=bool(report))
-        if view.ranch_id in swept:
+        if sweep:
+            view.contacts.finish_sweep(reported)
             update |= view.set_checkpoint(snapshot.build_checkpoint(view.ranch_id, now))
         view.publish_update(update, Reading(started_at, now, ended_grants))
-    return snapshot, [participants[ranch_id].view for ranch_id in swept]
+    return snapshot, [participants[ranch_id].view for ranch_id in sweeps]
 
 
-def _record_entries(views: Mapping[str, WatchedRanch], entries: Iterable[tuple[str, str]] | None) -> None:
+def _record_entries(views: Mapping[str, WatchedRanch], entries: status_log.Entries | None) -> None:
     if entries is None:
         for view in views.values():
             view.is_stale = True
-    for ranch_id, dev_eui in entries or ():
+        return
+    for ranch_id, dev_eui in entries.statuses:
         views[ranch_id].logged_dev_euis.add(dev_eui)
+    for ranch_id, dev_euis in entries.routine_contacts:
+        views[ranch_id].contacts.logged_dev_euis.update(dev_euis)
 
 
 async def _encode_pushed_collars(view: WatchedRanch, collars: Sequence[Collar]) -> list[Raw]:

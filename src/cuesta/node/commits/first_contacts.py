@@ -20,7 +20,7 @@ from cuesta.storage.contacts.first_contacts import publish_first_contacts
 from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.ranches.transactions import wait_for_changes
 
-_MAX_PUBLISHED_RANCH_COUNT = 20  # Each causes a load on two nodes.
+_MAX_PUBLISHED_RANCH_COUNT = 10  # Each causes a load on two nodes, which can delay that of an edit.
 
 
 class FirstContacts:

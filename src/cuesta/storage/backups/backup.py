@@ -12,6 +12,7 @@ import asyncpg
 import msgspec
 
 from cuesta.storage.backups.backup_files import create_backup_file, open_backup_file
+from cuesta.storage.collars.status_log import SUSPEND_STATUS_LOG
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import BackupError
 from cuesta.storage.escapes.incidents import record_lost_period
@@ -81,6 +82,7 @@ async def restore_backup(
             manifest = msgspec.json.decode(archive.read(_MANIFEST_NAME), type=Manifest)
             async with database.write(timeout_s=None) as connection:
                 await exclude_outdated_nodes(connection)
+                await connection.execute(SUSPEND_STATUS_LOG)
                 replaced_counters = await _lock_replaced_tables(connection, replace)
                 replaced_state = await ReplacedState.fetch(connection)
                 replaced_collars = await fetch_replaced_collars(connection)
@@ -113,6 +115,7 @@ async def finish_archive_restore(
     `archived_at` is the time of the archive's last upload. Any later time in the data is of a wrong clock.
     """
     async with database.write(timeout_s=None) as connection:
+        await connection.execute(SUSPEND_STATUS_LOG)
         await apply_migrations(connection, list_migration_ids())
         written_at = await connection.fetchval(_SELECT_LAST_WRITE_TIME)
         written_at = min(written_at, archived_at or written_at)
@@ -148,7 +151,9 @@ async def _list_tables(connection: Connection) -> dict[str, list[str]]:
             SELECT confrelid::regclass::text FROM pg_constraint WHERE conrelid = c.oid AND contype = 'f'
         ) FROM pg_class c
         WHERE relnamespace = to_regnamespace(current_schema()) AND relkind = 'r'
-            AND relname NOT IN ('schema_migrations', 'nodes', 'placement', 'status_log', 'ranch_overviews')
+            AND relname NOT IN (
+                'schema_migrations', 'nodes', 'placement', 'status_log', 'contact_log', 'ranch_overviews'
+            )
         ORDER BY oid
         """
     )

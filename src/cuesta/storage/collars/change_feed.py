@@ -4,7 +4,6 @@ PostgreSQL stamps each row with the transaction that wrote it. A snapshot sees e
 horizon, so a row with a lower stamp is as that snapshot saw it. No writer has to maintain anything.
 """
 
-from collections.abc import Collection
 from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct
@@ -19,20 +18,11 @@ _MAX_TRANSACTION_AGE = 2**30  # A row's stamp has 32 bits, and wraps around.
 
 # The stamp of a row from before a wraparound can have a negative age.
 _IS_NEW = "age({table}.xmin) BETWEEN 0 AND age({horizon}::text::xid8::xid)".format
-_IS_CHANGED = f"""(
-    {_IS_NEW(table="c", horizon="{horizon}")} OR {_IS_NEW(table="contacts", horizon="{horizon}")}
-    OR coalesce(seen_at, registered_at) + {SILENCE_S} BETWEEN SYMMETRIC {{since}} AND {{now}}
-)""".format
-_CHANGED_COLLARS = (
-    f"dev_eui > $4 AND {_IS_CHANGED(horizon='$3', since='$6', now='$2')} ORDER BY dev_eui LIMIT $5"
-)
-_SELECT_CHANGED_DEV_EUIS = f"""
-    SELECT id, ARRAY(
-        SELECT c.dev_eui FROM collars c LEFT JOIN LATERAL (
-            SELECT xmin, seen_at FROM contacts WHERE dev_eui = c.dev_eui OFFSET 0
-        ) AS contacts ON true
-        WHERE ranch_id = listed.id AND {_IS_CHANGED(horizon="horizon", since="since", now="now")}
-    ) FROM unnest($1::text[], $2::bigint[], $3::float8[], $4::float8[]) AS listed (id, horizon, since, now)
+_CHANGED_COLLARS = f"""
+    dev_eui > $4 AND (
+        {_IS_NEW(table="c", horizon="$3")} OR {_IS_NEW(table="contacts", horizon="$3")}
+        OR coalesce(seen_at, registered_at) + {SILENCE_S} BETWEEN SYMMETRIC $6 AND $2
+    ) ORDER BY dev_eui LIMIT $5
 """
 _NEW_DEPARTURES = f"""
     SELECT dev_eui FROM departures d WHERE ranch_id = $1 AND dev_eui > $2
@@ -80,16 +70,6 @@ async def fetch_snapshot(connection: Connection) -> Snapshot:
     query = "SELECT counter_floor, date_part('epoch', now()), pg_current_snapshot() FROM installation"
     [(counter_floor, time, transaction_ids)] = await connection.fetch(query)
     return Snapshot(counter_floor, time, *transaction_ids)
-
-
-async def list_changed_dev_euis(
-    connection: Connection, intervals: Collection[tuple[Checkpoint, float]]
-) -> dict[str, list[str]]:
-    """Return, by ranch id, the collars that have changed between each checkpoint and the present time."""
-    if not intervals:
-        return {}
-    columns = zip(*((each.ranch_id, each.horizon, each.time, now) for each, now in intervals), strict=True)
-    return {row[0]: row[1] for row in await connection.fetch(_SELECT_CHANGED_DEV_EUIS, *columns)}
 
 
 async def read_changes(ranch: RanchSnapshot, position: Position, limit: int) -> Changes:

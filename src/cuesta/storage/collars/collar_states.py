@@ -113,6 +113,13 @@ ANIMAL_FACTS = f"""ROW(
     (handover > 0) IS TRUE, {IS_UNENFORCED}
 )"""
 
+# Unless this is true, or the collar is silent, a routine contact changes none of those facts.
+_HAS_TIMED_FACTS = f"""(
+    rejected_after >= seen_at OR reported_version < confirmed_version OR {AWAITS_REPORT}
+    OR greatest(reported_stored_version, reported_version, confirmed_version) < stored_version
+    OR {REPORTED_CONTAINMENT} = {Containment.NOT_ENTERED}
+) IS TRUE"""
+
 
 class CollarPlan(NamedTuple):
     versions: Sequence[int] = (0,)  # The due version is first.
@@ -125,12 +132,14 @@ class Collar(Struct, frozen=True, gc=False):
     plan: CollarPlan
     animal_facts: AnimalFacts
     animal_state: AnimalState | None
+    has_timed_facts: bool  # A routine contact can change more than the collar's `Telemetry`.
     ranch_id: str
     cohort_id: str | None
     dev_eui: str
     herd_id: str
     animal_key: str
     animal_id: str | None
+    registered_at: float
     retired_at: float | None
     seen_at: float | None
     longitude: int | None
@@ -169,7 +178,7 @@ IS_FENCE_DUE = """coalesce((
     WHERE v.cohort_id = cohorts.cohort_id AND v.version = cohorts.versions[1]
 ), false)"""
 _FACT_COUNT = len(CollarFacts._fields)
-_COLUMNS = f"{ANIMAL_FACTS}, c.{', '.join(Collar.__struct_fields__[4:])}"
+_COLUMNS = f"{ANIMAL_FACTS}, {_HAS_TIMED_FACTS}, c.{', '.join(Collar.__struct_fields__[5:])}"
 _SELECT_COLLARS = f"""
     SELECT {FACT_COLUMNS}, {_COLUMNS} FROM collars c LEFT JOIN contacts USING (dev_eui) WHERE c.ranch_id = $1
 """

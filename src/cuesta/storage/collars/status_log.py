@@ -1,34 +1,67 @@
-"""Reads and prunes the log of the collars whose status has changed (journal/pushed-views.md).
+"""Reads and prunes the two logs of changed collars (journal/pushed-views.md).
 
-Triggers write it, so no writer has a duty or takes a lock. An entry has its transaction's id, and a reader
-takes exactly the entries that its previous snapshot did not see, in whatever order they were committed.
+`contact_log` lists the routine contacts, with one row for each batch. Triggers write every other change to
+`status_log`, so no writer has a duty or takes a lock. An entry has its transaction's id, and a reader takes
+exactly the entries that its previous snapshot did not see, in whatever order they were committed.
 """
 
-from collections.abc import Collection
+from collections import defaultdict
+from collections.abc import Collection, Iterable
+from typing import NamedTuple
 
+import msgspec
+
+from cuesta.protocol.records import Contact
 from cuesta.storage.collars.change_feed import Snapshot
 from cuesta.storage.connection.database import Connection, Database
 
 RETENTION_S = 20.0  # An entry is kept for at least this long after its commit.
+SUSPEND_STATUS_LOG = "SET LOCAL cuesta.is_restoring = on"  # A restore resets every view.
 
-_SELECT_ENTRIES = """
-    SELECT ranch_id, dev_eui FROM status_log
-    WHERE (transaction_id >= $1 OR transaction_id = ANY ($2)) AND ranch_id IN (SELECT unnest($3::text[]))
+_IS_NEW = "(transaction_id >= $1 OR transaction_id = ANY ($2))"
+_SELECT_ENTRIES = f"""
+    SELECT ARRAY(
+        SELECT (ranch_id, dev_eui) FROM status_log WHERE {_IS_NEW} AND ranch_id IN (SELECT unnest($3::text[]))
+    ), ARRAY(SELECT dev_euis FROM contact_log WHERE {_IS_NEW})
 """
-_DELETE_ENTRIES = """
-    DELETE FROM status_log
-    WHERE transaction_id < $1 AND (SELECT pg_try_advisory_xact_lock(hashtext('status log')))
+_IS_EXPIRED = "transaction_id < $1 AND (SELECT pg_try_advisory_xact_lock(hashtext('status log')))"
+_DELETE_ENTRIES = f"""
+    WITH batches AS (DELETE FROM contact_log WHERE {_IS_EXPIRED}) DELETE FROM status_log WHERE {_IS_EXPIRED}
 """
+
+_decode_batch = msgspec.msgpack.Decoder(dict[str, str]).decode
+
+
+class Entries(NamedTuple):
+    statuses: list[tuple[str, str]]  # Each has a ranch id and a DevEUI.
+    routine_contacts: list[tuple[str, list[str]]]  # Each has a ranch id and DevEUIs.
+
+
+def encode_batch(contacts: Iterable[Contact]) -> bytes:
+    """Return the value of `contact_log.dev_euis`. It may list contacts that are not written."""
+    dev_euis = defaultdict(list)
+    for contact in contacts:
+        dev_euis[contact.ranch_id].append(contact.dev_eui)
+    return msgspec.msgpack.encode({ranch_id: ",".join(each) for ranch_id, each in dev_euis.items()})
 
 
 async def read_entries(
     connection: Connection, earlier: Snapshot | None, present: Snapshot, ranch_ids: Collection[str]
-) -> list[tuple[str, str]] | None:
-    """Return the ranch id and DevEUI of each entry after `earlier`, or None if some can have been pruned."""
+) -> Entries | None:
+    """Return the entries of `ranch_ids` after `earlier`, or None if some can have been pruned."""
     if earlier is None or not 0 <= present.time - earlier.time < RETENTION_S:
         return None
-    rows = await connection.fetch(_SELECT_ENTRIES, earlier.next_id, earlier.running_ids, ranch_ids)
-    return [(ranch_id, dev_eui) for ranch_id, dev_eui in rows]
+    selected_ids = set(ranch_ids)
+    [(statuses, batches)] = await connection.fetch(
+        _SELECT_ENTRIES, earlier.next_id, earlier.running_ids, list(selected_ids)
+    )
+    routine_contacts = [
+        (ranch_id, dev_euis.split(","))
+        for batch in batches
+        for ranch_id, dev_euis in _decode_batch(batch).items()
+        if ranch_id in selected_ids
+    ]
+    return Entries(statuses, routine_contacts)
 
 
 class StatusLogPruner:

@@ -12,6 +12,7 @@ from cuesta.domain.status import SILENCE_S
 from cuesta.protocol.records import Contact
 from cuesta.protocol.report import Containment
 from cuesta.storage.collars.animals import AWAITS_UNFENCED_CHECK
+from cuesta.storage.collars.status_log import encode_batch
 from cuesta.storage.connection.database import Database
 from cuesta.storage.escapes.incidents import HAS_UNFENCED_CHANGE
 
@@ -60,7 +61,8 @@ _UPDATE_CONTACTS = f"""
             stored_reported_at = greatest(excluded.reported_at, stored.stored_reported_at),
             battery_percent = coalesce(excluded.battery_percent, stored.battery_percent),
             report_number = coalesce(excluded.report_number, stored.report_number),
-            (gateway_id, uplink_order) = (excluded.gateway_id, excluded.uplink_order)
+            (gateway_id, uplink_order) = (excluded.gateway_id, excluded.uplink_order),
+            routine_parity = NOT routine_parity
         FROM (SELECT {_COLUMNS}) AS excluded
         WHERE stored.dev_eui = excluded.dev_eui AND stored.status = excluded.status
             AND {IS_NEWER(is_authenticated="stored.is_authenticated")}
@@ -71,6 +73,8 @@ _UPDATE_CONTACTS = f"""
             AND containment = reported_containment AND containment <> {Containment.ESCAPED}
             AND NOT ({HAS_UNFENCED_CHANGE} OR {AWAITS_UNFENCED_CHECK}) IS TRUE
         RETURNING stored.dev_eui
+    ), logged AS (
+        INSERT INTO contact_log (dev_euis) SELECT ${len(_PARAMETER_TYPES) + 1} WHERE EXISTS (TABLE written)
     )
     SELECT ARRAY(SELECT unnest($1) EXCEPT TABLE written)
 """
@@ -97,8 +101,7 @@ async def write_routine_contacts(
     dev_euis, *columns = zip(*map(_get_copied_values, candidates), strict=True)
     coordinates = zip(*[contact.position or () for contact in candidates], strict=True)
     statuses = list(map(_encode, map(_get_status, candidates)))
-    [(unwritten,)] = await database.commit(
-        _UPDATE_CONTACTS, dev_euis, *columns, *coordinates, statuses, lock_timeout_s=lock_timeout_s
-    )
+    arguments = dev_euis, *columns, *coordinates, statuses, encode_batch(candidates)
+    [(unwritten,)] = await database.commit(_UPDATE_CONTACTS, *arguments, lock_timeout_s=lock_timeout_s)
     written = set(dev_euis).difference(unwritten)
     return [contact for contact in contacts if contact.dev_eui not in written]

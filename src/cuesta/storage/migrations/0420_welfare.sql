@@ -36,9 +36,6 @@ ALTER TABLE contacts
     ADD was_pulse_limit_reached boolean NOT NULL DEFAULT false,
     ADD was_motionless boolean NOT NULL DEFAULT false;
 
-CREATE TRIGGER log_welfare_status AFTER UPDATE OF was_pulse_limit_reached, was_motionless ON contacts
-FOR EACH ROW EXECUTE FUNCTION log_contact_status();
-
 -- A stolen collar is a retired one whose position is recorded.
 ALTER TABLE collars ADD stolen_at float8;
 

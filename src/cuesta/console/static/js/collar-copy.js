@@ -8,14 +8,18 @@ export class CollarCopy {
   #list = [];
   #isSorted = true;
 
-  applyChanges({ is_reset: isReset, items = [], removed = [], cursor }) {
+  applyChanges({ is_reset: isReset, items = [], telemetry = [], removed = [], cursor }) {
     if (isReset) this.#collars.clear();
     for (const devEui of removed) this.#collars.delete(devEui);
     for (const collar of items) {
       this.#isSorted &&= this.#collars.get(collar.dev_eui)?.animal_id === collar.animal_id;
       this.#collars.set(collar.dev_eui, collar);
     }
-    if (isReset || removed.length || items.length) this.#list = null;
+    for (const fields of telemetry) {
+      const collar = this.#collars.get(fields.dev_eui);
+      if (collar) this.#collars.set(fields.dev_eui, { ...collar, ...fields });
+    }
+    if (isReset || removed.length || items.length || telemetry.length) this.#list = null;
     this.cursor = cursor ?? this.cursor;
   }
 
