@@ -47,6 +47,9 @@ OPERATIONS_BY_ROLE = {
     },
     "observer": {
         "list_ranches",
+        "list_releases",
+        "get_cooperative_release",
+        "list_fenced_collars",
         "get_dawn",
         "list_gateways",
         "get_forecast",
@@ -61,7 +64,16 @@ OPERATIONS_BY_ROLE = {
         "list_cooperative_events",
         "stream_cooperative_events",
     },
-    "operator": {"put_gateway", "start_forecast", "transfer_collar"},
+    "operator": {
+        "put_gateway",
+        "start_forecast",
+        "transfer_collar",
+        "start_release",
+        "extend_release",
+        "undo_cooperative_release",
+        "end_release_hazard",
+        "import_release_area",
+    },
     "manager": {
         "put_destination",
         "put_network",
@@ -124,6 +136,7 @@ async def other_ids(other_ranch):
         "destination_id": "d",
         "gateway_id": "hill",
         "network_id": "default",
+        "release_id": "missing",
         "token_id": token.id,
         "person_id": token.person_id,
         "file_format": "kml",
@@ -147,6 +160,8 @@ def build_requests(operation, template, ids, is_stream_read=False):
         queries = ["?after=-1"]  # This query is refused after authorization. A stream lasts 30 s.
     elif template.endswith("/imports/paddocks"):
         queries, bodies = ["?filename=a.geojson&replace=true"], [make_geojson({"f": EAST_PADDOCK})]
+    elif template.endswith("/imports/release-area"):
+        queries, bodies = ["?filename=a.geojson"], [make_geojson({"f": EAST_PADDOCK})]
     elif template.endswith("/imports/collars"):
         bodies = [f"dev_eui,herd_id\n{dev_eui},taken\n".encode()]
     elif operation.get("requestBody", {}).get("required"):
@@ -158,6 +173,8 @@ def build_requests(operation, template, ids, is_stream_read=False):
             "DestinationRequest": [{"url": "http://127.0.0.1/b"}],
             "NetworkRequest": [{"dialect": "tts", "url": "http://127.0.0.1:1", "region": "EU868"}],
             "ForecastRequest": [{}],
+            "CooperativeReleaseRequest": [{"ranch_ids": [ids["ranch_id"]]}],
+            "ReleaseTarget": [{}],
             "Subscription": [{"event_types": []}],
             "TokenRequest": [{"name": "changed"}],
             "StaffTokenRequest": [{"name": "changed"}],

@@ -39,6 +39,7 @@ from cuesta.api.features import create_feature_router
 from cuesta.api.forecasts import routes as forecast_routes
 from cuesta.api.live_view import LiveView
 from cuesta.api.problems import PROBLEM_MEDIA_TYPE, add_problem_handlers
+from cuesta.api.releases import routes as release_routes
 from cuesta.api.views import routes as view_routes
 from cuesta.api.views.hub import ViewHub
 from cuesta.console.app import create_console_app
@@ -115,8 +116,9 @@ def create_app(database: Database, settings: NodeSettings, live_view: LiveView, 
         gateways,
         keys,
         networks,
+        release_routes,
     )
-    routers = [*(module.router for module in modules), registration.bulk_router]
+    routers = [*(module.router for module in modules), registration.bulk_router, release_routes.file_router]
     for router in [*routers, *map(create_feature_router, COLLECTION_PATHS)]:
         app.include_router(router, responses={"4XX": _PROBLEM_RESPONSE, 503: _PROBLEM_RESPONSE})
     for path in ("/", "/console"):

@@ -13,6 +13,7 @@ from cuesta.api.event_counters import EventCounters
 from cuesta.api.event_polls import EventPolls
 from cuesta.api.live_view import LiveView
 from cuesta.api.proof_slots import ProofSlots
+from cuesta.api.releases.applier import ReleaseApplier
 from cuesta.domain.clock import Clock
 from cuesta.forecast.processes import PredictionProcesses
 from cuesta.service.overload import UploadSlots
@@ -35,13 +36,14 @@ class ApiContext:
     event_counters: EventCounters = field(default_factory=EventCounters)
     prediction_processes: PredictionProcesses = field(default_factory=PredictionProcesses)
     overview_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    release_applier: ReleaseApplier = field(default_factory=ReleaseApplier)
     tasks: BackgroundTasks = field(default_factory=BackgroundTasks)
 
     def read_ranch(
         self, ranch_id: str, timeout_s: float = TIMEOUT_S, reuses_plans: bool = False
     ) -> AbstractAsyncContextManager[RanchSnapshot]:
         get_time = partial(self.clock.get_time, ranch_id)
-        return read_ranch(self.database, ranch_id, get_time, timeout_s, reuses_plans)
+        return read_ranch(self.database, ranch_id, get_time, timeout_s, reuses_plans, applies_releases=True)
 
 
 def classify_request(scope: Scope) -> WorkClass:

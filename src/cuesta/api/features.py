@@ -21,6 +21,7 @@ from cuesta.schema.warnings import AssessedResult
 from cuesta.storage.ranches import features
 from cuesta.storage.ranches.attempts import Attempt, claim_request
 from cuesta.storage.ranches.features import FeatureKey, FeatureRecord
+from cuesta.storage.releases.hazards import list_release_hazards, protect_release_hazard
 
 
 def create_feature_router(kind: FeatureKind) -> APIRouter:
@@ -31,10 +32,16 @@ def create_feature_router(kind: FeatureKind) -> APIRouter:
         context: Context, ranch_id: RanchId, cursor: Cursor = None, limit: Limit = DEFAULT_PAGE_SIZE
     ) -> Page[Feature]:
         records = await features.list_features(context.database, ranch_id, [kind], cursor or "", limit + 1)
-        return build_page([Feature.model_validate(record) for record in records], limit, lambda item: item.id)
+        items = [Feature.model_validate(record) for record in records]
+        if kind == "hazard":
+            items += (each for each in await _list_areas(context, ranch_id) if each.id > (cursor or ""))
+        return build_page(sorted(items, key=lambda item: item.id), limit, lambda item: item.id)
 
     @router.get("/{feature_id}", name=f"get_{kind}")
     async def get_feature(context: Context, ranch_id: RanchId, feature_id: ResourceId) -> Feature:
+        areas = await _list_areas(context, ranch_id) if kind == "hazard" else []
+        if area := next((each for each in areas if each.id == feature_id), None):
+            return area
         return Feature.model_validate(
             await features.get_feature(context.database, ranch_id, kind, feature_id)
         )
@@ -49,6 +56,7 @@ def create_feature_router(kind: FeatureKind) -> APIRouter:
         dry_run: DryRun = False,
     ) -> SavedFeature:
         """Create or replace the feature. No collar's fence changes."""
+        await protect_release_hazard(context.database, feature_id)
         record = await asyncio.to_thread(_build_record, kind, feature_id, request)
         change = _FeatureChange([record], expected_revision=request.expected_revision)
         risks = await _change_feature(context, ranch_id, change, attempt, dry_run)
@@ -71,11 +79,19 @@ def create_feature_router(kind: FeatureKind) -> APIRouter:
         dry_run: DryRun = False,
     ) -> AssessedResult | None:
         """Delete the feature if it exists. No collar's fence changes."""
+        await protect_release_hazard(context.database, feature_id)
         change = _FeatureChange(deleted_keys=[FeatureKey(kind, feature_id)])
         risks = await _change_feature(context, ranch_id, change, attempt, dry_run)
         return select_deletion_body(response, AssessedResult.model_validate(risks._asdict()), dry_run)
 
     return router
+
+
+async def _list_areas(context: ApiContext, ranch_id: str) -> list[Feature]:
+    return [
+        Feature.model_validate(record).model_copy(update={"release_id": release_id})
+        for record, release_id in await list_release_hazards(context.database, ranch_id)
+    ]
 
 
 class _FeatureChange(NamedTuple):

@@ -31,8 +31,8 @@ from cuesta.schema.collars import (
 from cuesta.schema.people import Access
 from cuesta.storage.collars import collar_states
 from cuesta.storage.operations.submissions import Outcome, claim_submission
-from cuesta.storage.ranches.transactions import RanchSnapshot, lock_ranch, roll_back_if
 from cuesta.storage.registration import registration, thefts, transfers
+from cuesta.storage.ranches.transactions import RanchSnapshot, lock_plans, roll_back_if
 
 router = create_router("collars")
 bulk_router = create_router("collars", route_class=UploadRoute)
@@ -134,7 +134,7 @@ async def transfer_collar(
     options = Regrouping(confirm_fence_removal=request.confirm_fence_removal)
     async with context.database.write() as connection, roll_back_if(connection, submission.is_dry_run):
         ranches = {
-            ranch_id: await lock_ranch(connection, ranch_id, context.clock.get_time(ranch_id))
+            ranch_id: await lock_plans(connection, ranch_id, context.clock.get_time(ranch_id))
             for ranch_id in sorted([operation.ranch_id, request.ranch_id])
         }
         departure, arrival = await transfers.transfer_collar(

@@ -59,6 +59,7 @@ COMMANDS: list[CommandEntry] = [
     CommandEntry("tokens", "people.tokens:app", RANCH, "Create and revoke tokens."),
     CommandEntry("devices", "people.devices:app", RANCH, "Add and revoke your own devices.", "list"),
     CommandEntry("staff", "people.staff:app", OPERATE, "Invite, list and remove the staff.", "list"),
+    CommandEntry("emergency", "operations.emergency:app", OPERATE, "Release herds across ranches.", "list"),
     CommandEntry("forecast", "operations.forecast:forecast_dawn", OPERATE, "Predict a dawn rush."),
     CommandEntry("cooperative", "operations.cooperative:app", OPERATE, "List ranches, gateways and nodes."),
     CommandEntry("networks", "operations.networks:app", OPERATE, "Add networks and move ranches.", "list"),

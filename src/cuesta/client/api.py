@@ -16,6 +16,7 @@ from cuesta.client.inventory import InventoryClient
 from cuesta.client.networks import NetworkClient
 from cuesta.client.people import PeopleClient, change_access
 from cuesta.client.ranch import POLL_INTERVAL_S, RanchClient
+from cuesta.client.releases import ReleaseClient
 from cuesta.client.resource import Resource
 from cuesta.client.transport import Attempt, Request, RetryPolicy, Transport
 from cuesta.schema.base import MAX_PAGE_SIZE, Page
@@ -78,6 +79,10 @@ class CuestaClient:
     @property
     def networks(self) -> NetworkClient:
         return NetworkClient(self._root / "networks")
+
+    @property
+    def releases(self) -> ReleaseClient:
+        return ReleaseClient(self._root)
 
     async def get_identity(self) -> Identity:
         return await (self._root / "identity").get(Identity)

@@ -150,12 +150,25 @@ def list_release_ids(state: PlanState) -> set[str]:
     return {move.release_id for herd in state.herds.values() for move in herd.moves if move.release_id}
 
 
-def revert_releases(state: PlanState) -> PlanState:
-    """Undo releases, the latest first, until no herd is released."""
-    while release_id := find_release_id(state):
-        patch = state.release_patches.get(release_id, Patch())
-        reverted = revert_patch(state, patch, state.herds.keys(), "keep")
-        if find_release_id(reverted) == release_id:
+def revert_releases(
+    state: PlanState, herd_keys: Set[str] | None = None, release_ids: Set[str] | None = None
+) -> PlanState:
+    """Undo releases, the latest first, until none of `release_ids` is due for a herd of `herd_keys`.
+
+    None stands for all herds, and for all releases.
+    """
+    keys = state.herds.keys() if herd_keys is None else herd_keys
+
+    def find_next_id(plans: PlanState) -> str | None:
+        moves = [get_due_move(plans.herds[key].moves, plans.now) for key in keys]
+        moves = [
+            each for each in moves if each.release_id and (not release_ids or each.release_id in release_ids)
+        ]
+        return max(moves, key=attrgetter("key"), default=NO_MOVE).release_id
+
+    while release_id := find_next_id(state):
+        reverted = revert_patch(state, state.release_patches.get(release_id, Patch()), keys, "keep")
+        if find_next_id(reverted) == release_id:
             raise HistoryUnavailableError
         state = reverted
     return state

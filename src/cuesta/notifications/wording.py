@@ -15,6 +15,7 @@ from cuesta.time_zones import load_time_zone
 
 MAX_LINES_PER_SECTION = 20
 _RETURN_KEY = "animal_outside_returned"
+MAX_LISTED_HERDS = 10
 
 # Chat services differ in how they escape mentions, links and formatting, and some cannot. None of them reads
 # the full-width form of a character as markup.
@@ -81,6 +82,8 @@ def _load_phrases() -> dict[str, dict[str, Any]]:
 def _get_phrase_key(event: NotifiedEvent) -> str:
     if event.type == "animal_outside" and event.details.get("has_returned"):
         return _RETURN_KEY
+    if event.type == "ranch_released" and "herd_ids" in event.details:
+        return "herds_released"
     return f"{event.type}_removal" if event.details.get("is_removal") else event.type
 
 
@@ -131,6 +134,10 @@ def _group_events(events: list[NotifiedEvent]) -> list[list[NotifiedEvent]]:
     return list(groups.values())
 
 
+def _join_herd_ids(herd_ids: list[str]) -> str:
+    return ", ".join(herd_ids[:MAX_LISTED_HERDS]) + (", ..." if herd_ids[MAX_LISTED_HERDS:] else "")
+
+
 def _format_item(
     events: list[NotifiedEvent], phrases: dict[str, Any], time_zone: ZoneInfo, replacements: dict[int, int]
 ) -> _Item:
@@ -147,6 +154,7 @@ def _format_item(
         "gateway": details.get("gateway_name") or details.get("gateway_id"),
         "destination": details.get("destination_id"),
         "author": details.get("author"),
+        "herds": _join_herd_ids(details.get("herd_ids", [])),
         "hazard": details.get("hazard_name"),
         "paddock": details.get("paddock_name") or phrases["drawn_fence"],
     }

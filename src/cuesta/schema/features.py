@@ -47,6 +47,9 @@ class Feature(ResponseModel):
     geometry: Geometry
     area_ha: float | None = Field(description="Null unless the feature is a paddock.")
     revision: str = Field(description="Changes with the name or the geometry.")
+    release_id: str | None = Field(
+        default=None, description="Set for the area of a release. It is read-only."
+    )
 
 
 class SavedFeature(Feature, AssessedResult):

@@ -39,7 +39,8 @@ _SELECT_SIGNALS = f"""
             SELECT FROM refused_receipts r
             WHERE ((SELECT ranch_id FROM collars WHERE dev_eui = r.dev_eui) IN (TABLE held)) IS TRUE
         ),
-        ({SELECT_NETWORKS_REVISION})
+        ({SELECT_NETWORKS_REVISION}),
+        EXISTS (SELECT FROM release_tasks WHERE is_pending)
 """
 
 
@@ -51,6 +52,7 @@ class Signals(NamedTuple):
     has_unnumbered_events: bool
     has_refused_receipts: bool
     networks_revision: int
+    has_release_tasks: bool
 
 
 async def poll_signals(

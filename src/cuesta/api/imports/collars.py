@@ -51,7 +51,7 @@ from cuesta.storage.operations.reviews import RISK_SEPARATOR, compute_risk_diges
 from cuesta.storage.plans.change_records import ChangeSummary
 from cuesta.storage.ranches.attempts import Attempt, claim_request
 from cuesta.storage.ranches.ranch_records import RanchNotFoundError, insert_ranch
-from cuesta.storage.ranches.transactions import lock_ranch, roll_back_if
+from cuesta.storage.ranches.transactions import lock_plans, roll_back_if
 from cuesta.storage.registration import imports
 from cuesta.storage.registration.registration import TIMEOUT_PER_COLLAR_S
 
@@ -120,7 +120,7 @@ async def _import_file(
             if ranch_id in new_ranches:
                 name = new_ranches[ranch_id]
                 file.notes.append(await _create_ranch(connection, ranch_id, name, time_zone))
-            ranches.append(await lock_ranch(connection, ranch_id, context.clock.get_time(ranch_id)))
+            ranches.append(await lock_plans(connection, ranch_id, context.clock.get_time(ranch_id)))
         await _match_file(connection, file, ranch_ids, options)
         if not options.dry_run and not await claim_request(connection, attempt):
             return await approval.fetch_result(connection, attempt, CollarImportResult)

@@ -28,6 +28,7 @@ class SignalPolls:
     ) -> None:
         # The worker pool sets this. It receives the ranches that have a due recipient.
         self.send_notifications: Callable[[list[str]], Awaitable[None]] | None = None
+        self.apply_releases: Callable[[], Awaitable[None]] | None = None  # The worker pool sets this too.
         self._database = database
         self._ranches = ranches
         self._ownership = ownership
@@ -68,6 +69,8 @@ class SignalPolls:
         database, ranches, send_notifications = self._database, self._ranches, self.send_notifications
         if send_notifications and (due_ids := [key for key, is_due in signals.outboxes.items() if is_due]):
             self._start_once("send_notifications", lambda: send_notifications(due_ids))
+        if signals.has_release_tasks and self.apply_releases:
+            self._start_once("apply_releases", self.apply_releases)
         if signals.has_unnumbered_events and self._ownership.is_coordinator:
             # Readers of the stream then find little left to number.
             self._start_once(

@@ -121,6 +121,9 @@ class _Worker:
     async def send_notifications(self, ranch_ids: list[str]) -> None:
         await (await self._open_channel()).call("send_notifications", ranch_ids)
 
+    async def apply_releases(self) -> None:
+        await (await self._open_channel()).call("apply_releases", self._node.clock.offset_bounds_s)
+
     async def prune_status_log(self) -> None:
         await (await self._open_channel()).call("prune_status_log")
 
@@ -221,6 +224,7 @@ class WorkerPool:
 
     def start_periodic_calls(self) -> None:
         self._node.checks.signals.send_notifications = self._bulk_worker.send_notifications
+        self._node.checks.signals.apply_releases = self._apply_releases
         for worker in (self._bulk_worker, *self._edit_workers):
             self._node.tasks.start_periodic(worker.check_api_worker, HEALTH_CHECK_INTERVAL_S)
         self._node.tasks.start_periodic(self._check_stream_worker, HEALTH_CHECK_INTERVAL_S)
@@ -229,6 +233,11 @@ class WorkerPool:
             self._node.tasks.start_periodic(
                 self._bulk_worker.renew_overviews, ranch_delays.RENEWAL_INTERVAL_S
             )
+
+    async def _apply_releases(self) -> None:
+        if not self._node.find_api_refusal():
+            workers = self._edit_workers or [self._bulk_worker]
+            await asyncio.gather(*(worker.apply_releases() for worker in workers))
 
     def end_streams(self) -> None:
         self._stream_worker.stop_process()

@@ -10,7 +10,7 @@ from starlette.types import Message, Receive, Scope
 from cuesta.service import overload
 from cuesta.service.http.asgi import read_body
 
-_RELEASE_PATH = re.compile(r"/v1/ranches/[^/]+/release(/undo)?")
+_RELEASE_PATH = re.compile(r"/v1/ranches/[^/]+/release(/undo)?|/v1/releases(/[^/]+/(extend|undo))?")
 # Such an undo can save a release again, which only the database shows. So no overload may refuse it.
 _NAMED_UNDO_PATH = re.compile(r"/v1/ranches/[^/]+/(edits|changes)/[^/]+/undo")
 _EDIT_PATH = re.compile(r"/v1/ranches/[^/]+/(edits|transit-moves)(/dry-run)?")

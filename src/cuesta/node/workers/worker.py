@@ -68,6 +68,7 @@ class ApiWorker:
                 self.get_health,
                 self.warm_up,
                 self.send_notifications,
+                self.apply_releases,
                 self.prune_status_log,
                 self.predict_cell,
                 self.renew_overviews,
@@ -135,6 +136,11 @@ class ApiWorker:
     async def prune_status_log(self) -> None:
         with suppress(StoreUnavailableError):
             await self._log_pruner.prune_status_log()
+
+    async def apply_releases(self, clock_offset_bounds_s: tuple[float, float]) -> None:
+        self._clock.offset_bounds_s = clock_offset_bounds_s
+        context: ApiContext = self._app.state.context
+        context.release_applier.start_passes(context.database, context.clock, context.tasks)
 
     async def predict_cell(self, cell: bytes) -> bytes:
         context: ApiContext = self._app.state.context

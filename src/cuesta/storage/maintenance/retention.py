@@ -168,6 +168,14 @@ _TRIM_SETTLED_VERSIONS = build_block_trim(
     "version < kept_version",
 )
 
+# A release across ranches outlives its changes, which are kept while a herd can return to them.
+_DELETE_RELEASES = """
+    DELETE FROM releases r WHERE hazards IS NULL AND greatest(created_at, ended_at, undone_at) < $1
+        AND NOT EXISTS (
+            SELECT FROM release_tasks t WHERE t.release_id = r.release_id
+                AND (is_pending OR EXISTS (SELECT FROM changes WHERE change_id = t.change_id))
+        )
+"""
 _DELETE_REQUESTS = "DELETE FROM decided_requests WHERE date_part('epoch', now() - decided_at) > $1"
 
 
@@ -195,6 +203,7 @@ async def prune_history(database: Database, retention_s: float, now: float | Non
     async with database.write(BULK_TIMEOUT_S) as connection:
         await connection.execute(_DELETE_REQUESTS, retention_s)
         await connection.execute(DELETE_EXPIRED_FIRST_CONTACTS)
+        await connection.execute(_DELETE_RELEASES, cutoff)
     return result
 
 

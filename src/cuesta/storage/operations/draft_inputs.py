@@ -12,11 +12,12 @@ from cuesta.storage.connection.database import Database
 from cuesta.storage.ranches.features import FeatureRecord
 from cuesta.storage.ranches.ranch_maps import MAP_FEATURES, build_map, cache_map, get_cached_map
 from cuesta.storage.ranches.ranch_records import RanchNotFoundError
+from cuesta.storage.ranches.release_hazards import MAP_REVISION
 
 _POSITION_SAMPLE_SIZE = 101  # The sample gives the median distance of the animals from a fence.
 
 _SELECT_INPUTS = f"""
-    SELECT plan_time, time_zone, map_revision, ARRAY(
+    SELECT plan_time, time_zone, {MAP_REVISION}, ARRAY(
         SELECT (dev_eui, longitude, latitude) FROM (
             SELECT dev_eui FROM (
                 SELECT dev_eui, retired_at FROM collars WHERE ranch_id = $1 AND herd_id = $2
@@ -29,7 +30,7 @@ _SELECT_INPUTS = f"""
         SELECT (feature_id, kind, name, geometry::text, area_ha) FROM map_features
         WHERE ranch_id = $1 AND (kind = 'water_point' OR feature_id = ANY ($4) OR name = ANY ($5))
         ORDER BY feature_id
-    ), CASE WHEN map_revision IS DISTINCT FROM $6 THEN {MAP_FEATURES} END
+    ), CASE WHEN {MAP_REVISION} IS DISTINCT FROM $6 THEN {MAP_FEATURES} END
     FROM ranches WHERE ranch_id = $1
 """
 

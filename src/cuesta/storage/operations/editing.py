@@ -1,6 +1,6 @@
 """Saves edits, transit moves, whole plans and releases."""
 
-from collections.abc import Sequence, Set
+from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass
 
 from cuesta.domain import editing
@@ -85,10 +85,11 @@ async def release_herds(
     before: PlanState,
     herd_keys: Set[str],
     findings: Sequence[Finding] = (),
+    event_details: Mapping[str, object] | None = None,
 ) -> Outcome:
     after = editing.release_herds(before, herd_keys)
     outcome = await save_change(ranch, submission, "release", before, after, known_findings=findings)
-    details = {"author": submission.author}
+    details = {"author": submission.author, **(event_details or {})}
     event = NewEvent(ranch.ranch_id, "ranch_released", ranch.now, None, outcome.edits[0].edit_id, details)
     await append_events(ranch.connection, [event])
     return outcome

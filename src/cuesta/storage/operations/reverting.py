@@ -121,7 +121,18 @@ async def undo_release(ranch: LockedRanch, submission: Submission) -> Outcome:
     before = await load_plans(ranch)
     if not reverting.find_release_id(before):
         raise ConflictError("no herd of the ranch is released", "not_released")
-    after = reverting.revert_releases(before)
+    return await revert_releases(ranch, submission, before)
+
+
+async def revert_releases(
+    ranch: LockedRanch,
+    submission: Submission,
+    before: PlanState,
+    herd_keys: Set[str] | None = None,
+    release_ids: Set[str] | None = None,
+) -> Outcome:
+    """Undo the changes `release_ids` for `herd_keys`, or by default all releases for all herds."""
+    after = reverting.revert_releases(before, herd_keys, release_ids)
     reverted_ids = {
         move.release_id
         for key, herd in before.herds.items()
@@ -207,7 +218,12 @@ async def _repeat_release(
     released_keys = reverting.list_herds_to_release(before, patch, herd_keys)
     lost_moves = _list_moves_to_suspend(before, released_keys)
     findings = await _protect_later_moves(ranch, submission, undo_id, lost_moves, is_reviewed)
-    return await release_herds(ranch, submission, before, released_keys, findings)
+    query = "SELECT count(*) FROM herds WHERE ranch_id = $1"
+    is_whole_ranch = len(released_keys) == await ranch.connection.fetchval(query, ranch.ranch_id)
+    details = (
+        {} if is_whole_ranch else {"herd_ids": sorted(before.herds[key].herd_id for key in released_keys)}
+    )
+    return await release_herds(ranch, submission, before, released_keys, findings, details)
 
 
 def _list_moves_to_suspend(state: PlanState, herd_keys: Set[str]) -> list[tuple[str, float]]:

@@ -14,7 +14,7 @@ from cuesta.storage.errors import AlreadyAppliedError, IdempotencyKeyReusedError
 from cuesta.storage.plans.change_records import ChangeHeader, ChangeRecord, ChangeSummary, fetch_change
 from cuesta.storage.plans.edit_records import Edit, fetch_edits
 from cuesta.storage.ranches.attempts import Attempt, claim_request
-from cuesta.storage.ranches.transactions import LockedRanch, RanchSnapshot, lock_ranch, roll_back_if
+from cuesta.storage.ranches.transactions import LockedRanch, RanchSnapshot, lock_plans, roll_back_if
 
 
 @dataclass(frozen=True, slots=True)
@@ -50,7 +50,7 @@ async def begin_submission(
         ) as connection,
         roll_back_if(connection, submission.is_dry_run),
     ):
-        yield await lock_ranch(connection, ranch_id, now)
+        yield await lock_plans(connection, ranch_id, now, submission.reuses_plans)
 
 
 async def claim_submission(ranch: LockedRanch, submission: Submission) -> Outcome | None:

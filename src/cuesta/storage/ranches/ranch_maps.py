@@ -7,6 +7,7 @@ from cachetools import LRUCache
 
 from cuesta.risk.inputs import MapFeature, RanchMap
 from cuesta.storage.connection.threads import compute_in_transaction
+from cuesta.storage.ranches.release_hazards import MAP_REVISION, SELECT_HAZARDS
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
 # The size is in characters of GeoJSON. A map takes about twice as many bytes.
@@ -19,16 +20,18 @@ _maps: LRUCache[str, tuple[UUID, RanchMap]] = LRUCache(
 )
 
 # $1 is the ranch's id.
-MAP_FEATURES = """ARRAY(
+MAP_FEATURES = f"""ARRAY(
     SELECT (kind, feature_id, name, geometry::text) FROM map_features
     WHERE ranch_id = $1 AND kind <> 'water_point' ORDER BY feature_id
+) || ARRAY(
+    SELECT ('hazard'::text, feature_id, name, geometry::text) FROM ({SELECT_HAZARDS}) AS hazards
 )"""
 
 
 async def load_ranch_map(ranch: RanchSnapshot, revision: UUID | None = None) -> RanchMap:
     """`revision` is the map's present one, if the caller knows it."""
     connection, ranch_id = ranch.connection, ranch.ranch_id
-    query = "SELECT map_revision FROM ranches WHERE ranch_id = $1"
+    query = f"SELECT {MAP_REVISION} FROM ranches WHERE ranch_id = $1"
     revision = revision or await connection.fetchval(query, ranch_id)
     cached_revision, ranch_map = get_cached_map(ranch_id)
     if cached_revision == revision:

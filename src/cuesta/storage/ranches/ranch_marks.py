@@ -4,6 +4,7 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 from cuesta.storage.connection.database import Connection
+from cuesta.storage.ranches.release_hazards import MAP_REVISION
 
 
 class RanchMark(NamedTuple):
@@ -16,8 +17,8 @@ class RanchMark(NamedTuple):
 
 async def fetch_ranch_marks(connection: Connection, ranch_ids: Collection[str]) -> dict[str, RanchMark]:
     rows = await connection.fetch(
-        """SELECT ranch_id, revision, coalesce(next_due_at, 'Infinity'), map_revision::text, name, time_zone
-        FROM ranches WHERE ranch_id = ANY ($1)""",
+        f"""SELECT ranch_id, revision, coalesce(next_due_at, 'Infinity'), {MAP_REVISION}::text, name,
+        time_zone FROM ranches WHERE ranch_id = ANY ($1)""",
         ranch_ids,
     )
     return {row[0]: RanchMark._make(row[1:]) for row in rows}

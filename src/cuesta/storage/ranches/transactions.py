@@ -1,8 +1,8 @@
 """Transactions on one ranch. Each first records the moves that have become due, so those stay due."""
 
 from collections.abc import AsyncIterator, Callable, Collection
-from contextlib import asynccontextmanager
-from dataclasses import dataclass
+from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass, replace
 from uuid import UUID
 
 from cuesta.storage.connection.database import (
@@ -13,8 +13,13 @@ from cuesta.storage.connection.database import (
     get_changed_ranch_ids,
 )
 from cuesta.storage.connection.preemption import Priority
+from cuesta.storage.errors import LockTimeoutError
 from cuesta.storage.ranches.activation import activate_due_moves
 from cuesta.storage.ranches.ranch_records import RanchNotFoundError
+from cuesta.storage.ranches.release_hazards import MAP_REVISION
+
+_HAS_RELEASE_TASKS = "EXISTS (SELECT FROM release_tasks WHERE ranch_id = $1 AND is_pending)"
+_READER_LOCK_TIMEOUT_S = 0.4  # This outlasts the preemption of another transaction.
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,10 +37,11 @@ class LockedRanch(RanchSnapshot):
     revision: int
     queue_limit: int
     version_floor: int  # This is the highest version that can have been issued before a restore.
-    # The next three describe the ranch at the time of the lock.
-    has_due_moves: bool  # Taking the lock has recorded them, so it has changed collars.
+    # The remaining fields describe the ranch at the time of the lock.
+    has_due_moves: bool  # Taking the lock has recorded them or applied a release, so it has changed collars.
     queue_bound: int | None
     map_revision: UUID
+    has_release_tasks: bool
 
 
 @asynccontextmanager
@@ -45,19 +51,35 @@ async def read_ranch(
     get_time: Callable[[], float],
     timeout_s: float = TIMEOUT_S,
     reuses_plans: bool = False,
+    applies_releases: bool = False,
 ) -> AsyncIterator[RanchSnapshot]:
-    """`get_time` is called once the snapshot exists, so that no report in it is later than that time."""
-    query = "SELECT plan_time, coalesce(next_due_at, 'Infinity') FROM ranches WHERE ranch_id = $1"
+    """`get_time` is called once the snapshot exists, so that no report in it is later than that time.
+
+    With `applies_releases`, the snapshot has the pending tasks of releases, unless the ranch stays locked.
+    """
+    query = f"""
+        SELECT plan_time, coalesce(next_due_at, 'Infinity'), {_HAS_RELEASE_TASKS}
+        FROM ranches WHERE ranch_id = $1
+    """
     while True:
         async with database.read(timeout_s, reuses_plans) as connection:
             if (row := await connection.fetchrow(query, ranch_id)) is None:
                 raise RanchNotFoundError(ranch_id)
-            plan_time, next_due_at = row
-            if (now := get_time()) < next_due_at:
+            plan_time, next_due_at, has_release_tasks = row
+            applies_releases = applies_releases and has_release_tasks
+            if (now := get_time()) < next_due_at and not applies_releases:
                 yield RanchSnapshot(connection, ranch_id, now, max(plan_time, now))
                 return
-        async with write_ranch(database, ranch_id, now, BULK_TIMEOUT_S, "urgent"):
-            pass
+        if applies_releases:
+            applies_releases = False
+            with suppress(LockTimeoutError):
+                async with database.write(
+                    BULK_TIMEOUT_S, lock_timeout_s=_READER_LOCK_TIMEOUT_S, priority="urgent"
+                ) as connection:
+                    await lock_plans(connection, ranch_id, now)
+        else:
+            async with write_ranch(database, ranch_id, now, BULK_TIMEOUT_S, "urgent"):
+                pass
 
 
 @asynccontextmanager
@@ -68,13 +90,29 @@ async def write_ranch(
         yield await lock_ranch(connection, ranch_id, now)
 
 
+async def lock_plans(
+    connection: Connection, ranch_id: str, now: float, reuses_plans: bool = False
+) -> LockedRanch:
+    """Lock the ranch for a change of its plans, which thereby follows each release that has been answered.
+
+    `reuses_plans` is that of the transaction.
+    """
+    ranch = await lock_ranch(connection, ranch_id, now)
+    if ranch.has_release_tasks:
+        from cuesta.storage.releases.tasks import apply_tasks  # That module imports this one.
+
+        if await apply_tasks(ranch, reuses_plans):
+            return replace(await lock_ranch(connection, ranch_id, now), has_due_moves=True)
+    return ranch
+
+
 async def lock_ranch(connection: Connection, ranch_id: str, now: float) -> LockedRanch:
     """Serialize with the ranch's other changes, raise its revision, and announce it after the commit."""
     row = await connection.fetchrow(
-        """
+        f"""
         UPDATE ranches SET revision = revision + 1, plan_time = greatest(plan_time, $2) WHERE ranch_id = $1
         RETURNING plan_time, revision, queue_limit, (SELECT version_floor FROM installation),
-            (next_due_at <= plan_time) IS TRUE, queue_bound, map_revision
+            (next_due_at <= plan_time) IS TRUE, queue_bound, {MAP_REVISION}, {_HAS_RELEASE_TASKS}
         """,
         ranch_id,
         now,

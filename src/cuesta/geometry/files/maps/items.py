@@ -62,10 +62,25 @@ class MapFile(Struct, frozen=True):
     notes: list[Note]
 
 
+class AreaFile(Struct, frozen=True):
+    geometry: dict[str, Any]
+    area_ha: float
+    notes: list[str]
+
+
 def import_map(content: bytes, options: MapOptions) -> MapFile:
     """Read a file whose format is given by the extension of `options.filename`. This call blocks."""
-    variables = {"GDAL_SKIP": ",".join(_list_gdal_drivers() - ALLOWED_GDAL_DRIVERS), "PROJ_NETWORK": "OFF"}
-    return call_worker("cuesta.geometry.files.maps.worker", content, options, MapFile, variables)
+    return call_worker("cuesta.geometry.files.maps.worker", content, options, MapFile, _build_variables())
+
+
+def import_area(content: bytes, filename: str) -> AreaFile:
+    """Act like `import_map`, but return all land that the file encloses as one geometry."""
+    module_name = "cuesta.geometry.files.maps.area_worker"
+    return call_worker(module_name, content, MapOptions(filename), AreaFile, _build_variables())
+
+
+def _build_variables() -> dict[str, str]:
+    return {"GDAL_SKIP": ",".join(_list_gdal_drivers() - ALLOWED_GDAL_DRIVERS), "PROJ_NETWORK": "OFF"}
 
 
 @functools.cache

@@ -1,0 +1,1 @@
+"""Releases across ranches: their routes, and the passes that apply their tasks."""
