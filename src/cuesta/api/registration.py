@@ -31,8 +31,8 @@ from cuesta.schema.collars import (
 from cuesta.schema.people import Access
 from cuesta.storage.collars import collar_states
 from cuesta.storage.operations.submissions import Outcome, claim_submission
-from cuesta.storage.registration import registration, thefts, transfers
 from cuesta.storage.ranches.transactions import RanchSnapshot, lock_plans, roll_back_if
+from cuesta.storage.registration import registration, thefts, transfers
 
 router = create_router("collars")
 bulk_router = create_router("collars", route_class=UploadRoute)

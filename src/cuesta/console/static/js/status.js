@@ -13,7 +13,7 @@ export const UNKNOWN_STATUS = {
   detail: translate("Waiting for the server"),
 };
 
-const CAUSE_LABELS = {
+export const CAUSE_LABELS = {
   never_heard: translate("Never heard: switched off or out of range"),
   silent: translate("Gone silent: out of range or lost"),
   low_battery: translate("Gone silent with a low battery"),

@@ -8,6 +8,7 @@ import { ANIMAL_SYMBOLS, createSymbol, styleSymbol } from "../symbols.js";
 const { confirmed, waiting, unassigned, faulty, escaped } = ANIMAL_SYMBOLS;
 
 const GATEWAY_STYLE = { color: "#1b241e", weight: 2, fillOpacity: 1, radius: 7 };
+const HERD_STYLE = { color: "#fff", weight: 2, fillOpacity: 0.9, radius: 11, className: "herd-marker" };
 
 export const DENSITY_COLORS = ["#fee391", "#fec44f", "#fe9929", "#d95f0e", "#993404"];
 
@@ -44,6 +45,12 @@ export const SHAPE_STYLES = {
       { stroke: false, fillColor, fillOpacity: 0.75, className: "density-cell" },
     ]),
   ),
+  herd_good: { ...HERD_STYLE, fillColor: confirmed.color },
+  herd_waiting: { ...HERD_STYLE, fillColor: waiting.color },
+  herd_bad: { ...HERD_STYLE, fillColor: faulty.color },
+  herd_neutral: { ...HERD_STYLE, fillColor: "#8b9484" },
+  herd_unlocated: { ...HERD_STYLE, color: "#1b241e", dashArray: "3 4", fillOpacity: 0 },
+  fenced_collar: { color: "#fff", weight: 1, fillColor: faulty.color, fillOpacity: 1, radius: 3.5 },
   device: { color: "#fff", weight: 3, fillColor: "#2f6fde", fillOpacity: 1, radius: 8 },
 };
 

@@ -1,5 +1,6 @@
 // The staff's page: which ranches are late, and the animals, events and gateways of all ranches.
 
+import { createLinkButton } from "../components.js";
 import { createGatewayShape, mergeGateways } from "../gateway-status.js";
 import { translate } from "../i18n.js";
 import { ShapeMap } from "../map/shape-map.js";
@@ -7,7 +8,6 @@ import { Poller } from "../poller.js";
 import { DAWN_QUERY, takePrefetchedResponse } from "../prefetch.js";
 import { buildHref } from "../router.js";
 import { COOPERATIVE_ROUTES } from "./routes.js";
-import { createSignOutButton } from "./sign-out.js";
 import { TabbedPage } from "./tabbed-page.js";
 import { createTopBar } from "./top-bar.js";
 
@@ -32,7 +32,7 @@ export function createCooperativePage(session) {
   const renderHeader = (context) =>
     createTopBar(context, {
       title: translate("Cooperative"),
-      action: createSignOutButton(session, "inverse"),
+      action: createLinkButton(translate("Emergency"), buildHref("emergency"), "emergency"),
     });
   return new TabbedPage({ tabLabels: TAB_LABELS, routes: COOPERATIVE_ROUTES, createContext, renderHeader });
 }
@@ -59,7 +59,7 @@ class CooperativeStore {
   }
 
   getRanchName(ranchId) {
-    return this.state.ranches.find((ranch) => ranch.id === ranchId)?.name ?? ranchId;
+    return this.state?.ranches.find((ranch) => ranch.id === ranchId)?.name ?? ranchId;
   }
 
   refresh() {

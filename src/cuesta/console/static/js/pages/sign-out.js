@@ -8,8 +8,8 @@ import { translate } from "../i18n.js";
 import { createClient, getPersistentToken, SIGN_OUT_REQUEST } from "../session.js";
 import { createAccessWarning, fetchWarnings } from "../views/people/access-changes.js";
 
-export function createSignOutButton(session, variant) {
-  return createButton(translate("Sign out"), () => confirmSignOut(session), variant);
+export function createSignOutButton(session) {
+  return createButton(translate("Sign out"), () => confirmSignOut(session));
 }
 
 function confirmSignOut(session) {

@@ -35,6 +35,7 @@ export const IMPORT_PROBLEMS = {
   duplicate_column: (parameters) => translate("Two columns are named {name}.", parameters),
 
   no_paddocks: () => translate("The file has no shapes in a supported format."),
+  no_area: () => translate("The file has no shape that encloses land."),
   incomplete_shapefile: (parameters) => translate("The shapefile lacks its {suffix} file.", parameters),
   unknown_kind: (parameters) => translate("“{value}” is not a known kind.", parameters),
   unknown_crs: () => translate("The coordinate system is unknown. Export the map as WGS 84."),

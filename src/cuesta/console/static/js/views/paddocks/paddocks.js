@@ -48,10 +48,11 @@ export function createPaddocksView(context) {
 
 function createKindSection({ store, buildLink, canEdit }, kind) {
   const { heading, addLabel, emptyText } = FEATURE_KINDS[kind];
-  const rows = store.listFeatures(kind).map(({ id, label, area_ha: areaHa }) =>
+  const rows = store.listFeatures(kind).map(({ id, label, area_ha: areaHa, release_id: releaseId }) =>
     createRow({
-      href: canEdit && buildLink("feature", kind, id),
+      href: canEdit && !releaseId && buildLink("feature", kind, id),
       title: label,
+      details: [releaseId && translate("Only the cooperative can end this hazard.")],
       trailing: areaHa !== null && createRowValue(formatArea(areaHa)),
     }),
   );
