@@ -76,6 +76,11 @@ OPERATIONS_BY_ROLE = {
     },
     "manager": {
         "put_destination",
+        "list_cooperative_destinations",
+        "put_cooperative_destination",
+        "update_cooperative_subscription",
+        "request_cooperative_test_message",
+        "delete_cooperative_destination",
         "put_network",
         "delete_network",
         "create_webhook_token",

@@ -16,7 +16,7 @@ from tests.reproductions.support.device_lists import serve_device_list
 from tests.reproductions.support.http_proxy import Proxy
 from tests.support.api import ADMIN_TOKEN, create_sample_ranch
 from tests.support.paddock_files import make_geojson
-from tests.support.resources import FEATURES, TOMORROW, WEBHOOK_URL, create_resources
+from tests.support.resources import FEATURES, TOMORROW, WEBHOOK_URL, create_release, create_resources
 
 START = f"{TOMORROW:%Y-%m-%dT%H:%M}Z"
 MAX_RUN_TIME_S = 60  # This is shorter than the default retry timeout.
@@ -38,6 +38,10 @@ ARGUMENTS = {
     "herds undo": "heifers",
     "release start": "",
     "release undo": "",
+    "emergency release": "--ranches {ranch_id}",
+    "emergency extend": "{release_id} --ranches {other_ranch_id}",
+    "emergency undo": "{release_id}",
+    "emergency end": "{release_id}",
     "changes undo": "{change_id}",
     "edits undo": "{edit_id}",
     "edits cancel": "{edit_id}",
@@ -151,6 +155,8 @@ def run_behind_proxy(server, monkeypatch, tmp_path, capsys):
             )
         if name == "network-server import":
             values["import_arguments"] = shlex.join(serve_device_list(values["new_dev_eui"])[2:])
+        if name in ("emergency extend", "emergency undo", "emergency end"):
+            values["release_id"] = await create_release(server, ranch.id)
         if name.startswith("networks "):
             network = {"dialect": "tts", "url": "http://127.0.0.1:1", "key": "key", "region": "EU868"}
             await server.send_request("PUT", f"/v1/networks/{ranch.id}?verify=false", network)

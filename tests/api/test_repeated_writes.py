@@ -12,10 +12,11 @@ from tests.support.api import (
     assert_problem,
 )
 from tests.support.paddock_files import make_geojson
-from tests.support.resources import FEATURES, RANCH, TOMORROW, WEBHOOK_URL, create_resources
+from tests.support.resources import FEATURES, RANCH, TOMORROW, WEBHOOK_URL, create_release, create_resources
 
 # These operations compute an answer, and save nothing.
 QUERIES = {
+    "POST /v1/imports/release-area",
     f"POST {RANCH}/edits/dry-run",
     f"POST {RANCH}/transit-moves/dry-run",
     f"POST {RANCH}/paddocks/{{feature_id}}/strips",
@@ -104,6 +105,14 @@ WRITES = {
     f"POST {RANCH}/herds/{{herd_id}}/undo": Write(),
     f"POST {RANCH}/release": Write(),
     f"POST {RANCH}/release/undo": Write(),
+    "POST /v1/releases": Write({"ranch_ids": ["{other_ranch_id}"]}, {"name": "Flood"}),
+    "POST /v1/releases/{release_id}/extend": Write({"ranch_ids": ["{other_ranch_id}"]}, {"herds": []}),
+    "POST /v1/releases/{release_id}/undo": Write(),
+    "POST /v1/releases/{release_id}/end": Write(),
+    "PUT /v1/destinations/{destination_id}": Write({"url": WEBHOOK_URL, "replace": True}, {"language": "es"}),
+    "PATCH /v1/destinations/{destination_id}": Write({"language": "es"}, {"language": "en"}),
+    "DELETE /v1/destinations/{destination_id}": Write(),
+    "POST /v1/destinations/{destination_id}/test": Write(),
     f"POST {RANCH}/imports/collars": COLLAR_IMPORT,
     "POST /v1/imports/collars": Write(
         *(f"ranch,{each}".replace("\n", "\n{ranch_id},") for each in COLLAR_IMPORT[:2])
@@ -169,6 +178,11 @@ async def test_a_write_is_applied_once_and_only_as_it_was_sent(ranch, operation)
     if "/networks/" in path:
         values["network_id"] = uuid.uuid4().hex
         await ranch.server.send_request("PUT", f"/v1/networks/{values['network_id']}?verify=false", NETWORK)
+    if "/releases/" in path:
+        values["release_id"] = await create_release(ranch.server, ranch.id)
+    if path.startswith("/v1/destinations/"):
+        values["destination_id"] = ranch.id
+        await ranch.server.send_request("PUT", f"/v1/destinations/{ranch.id}", {"url": WEBHOOK_URL})
     if path.endswith("/previous"):
         await ranch.server.send_request("POST", path.removesuffix("/previous").format(**values))
     path, token, body, other_body = insert_values([path, write.token, write.body, write.other_body], values)

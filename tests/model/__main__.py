@@ -9,7 +9,12 @@ from pathlib import Path
 import typer
 
 from tests.model.backend import start_backend
-from tests.model.generator import RegroupingStepGenerator, RestoreStepGenerator, StepGenerator
+from tests.model.generator import (
+    AreaReleaseStepGenerator,
+    RegroupingStepGenerator,
+    RestoreStepGenerator,
+    StepGenerator,
+)
 from tests.model.runner import parse_steps
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
@@ -24,6 +29,7 @@ def run_sequences(
     minimization_timeout_s: float = 60,
     frequent_restores: bool = False,
     frequent_regroupings: bool = False,
+    area_releases: bool = False,
 ):
     """Run one random sequence for each seed, and print each failure in minimized form."""
 
@@ -37,6 +43,7 @@ def run_sequences(
 
     generator_type = RegroupingStepGenerator if frequent_regroupings else StepGenerator
     generator_type = RestoreStepGenerator if frequent_restores else generator_type
+    generator_type = AreaReleaseStepGenerator if area_releases else generator_type
     started_at = time.monotonic()
     seeds = iter(range(first_seed, first_seed + sequence_count))  # The backends share this iterator.
     counts = sum(asyncio.run(run_on_backends()), Counter())

@@ -266,7 +266,9 @@ class Farmers:
         if refusal == "unknown_version":
             is_edit = isinstance(operation, operations.SaveEdit)
             applies_now = is_edit and (operation.activate_at_s or 0) <= model.now_s
-            is_exempt = applies_now or isinstance(operation, operations.ReleaseRanch)
+            is_exempt = applies_now or isinstance(
+                operation, operations.ReleaseRanch | operations.ReleaseHerds
+            )
             ranch = self.world.ranches[step.ranch_index]
             return not is_exempt and may_restore_fence(self.world, ranch, model, predict_model(model, step))
         if refusal == "not_found":

@@ -186,13 +186,17 @@ class Faults:
             for name in ranch.model.retired_dev_euis:  # Its version of a release can still be undelivered.
                 collar = await world.require_success(ranch, "GET", f"/collars/{name}")
                 known_versions[name] = max(collar["desired_version"], *world.devices[name].list_versions())
-        self._backups.insert(0, (path, states, versions, known_versions, name_sets))
+        releases = world.area_releases, set(world.failed_undos)
+        self._backups.insert(0, (path, states, versions, known_versions, name_sets, releases))
 
     async def restore_backup(self, step):
         if not self._backups:
             raise UnspecifiedError("there is no backup")
         world = self.world
-        path, states, versions, known_versions, name_sets = self._backups[step.age % len(self._backups)]
+        path, states, versions, known_versions, name_sets, releases = self._backups[
+            step.age % len(self._backups)
+        ]
+        world.area_releases, world.failed_undos = releases
         async with Database(self._database_url) as database:
             if not step.keeps_uplink_orders:
                 async with database.write() as connection:

@@ -6,7 +6,7 @@ from random import Random
 from cuesta.checker.model import operations
 from cuesta.checker.model.undo import copy_without_releases
 from cuesta.simulator.operations.generator import HERD_IDS, OperationGenerator
-from cuesta.simulator.operations.shapes import ROAD_NAMES, SHAPE_NAMES, SQUARE_NAMES
+from cuesta.simulator.operations.shapes import PADDOCK_NAMES, ROAD_NAMES, SHAPE_NAMES, SQUARE_NAMES
 from tests.model import steps
 from tests.model.animals import DESTINATIONS
 from tests.model.devices import COLLAR_NAMES, FIRMWARES
@@ -325,3 +325,32 @@ class RegroupingStepGenerator(StepGenerator):
         if spare_names and generator.draw_flag(0.6):
             return steps.Operate(operations.ReplaceCollar(generator.label, name, stream.choice(spare_names)))
         return steps.Operate(operations.RetireCollar(generator.label, name))
+
+
+class AreaReleaseStepGenerator(RegroupingStepGenerator):
+    """The staff often release parts of both ranches, between all other steps and frequent restores."""
+
+    def draw_step(self):
+        stream = self._stream
+        if self._queued_steps:
+            return super().draw_step()
+        weights = {
+            super().draw_step: 76,
+            self._draw_area_release: 11,
+            lambda: steps.UndoAreaRelease(self._create_generator().label, stream.choice((0, 0, 1, 2))): 7,
+            lambda: steps.EndAreaHazard(stream.randrange(3)): 1,
+            steps.WriteBackup: 2,
+            lambda: steps.RestoreBackup(stream.randrange(3), stream.random() < 0.6): 2,
+        }
+        return stream.choices(list(weights), list(weights.values()))[0]()
+
+    def _draw_area_release(self):
+        stream, generator = self._stream, self._create_generator()
+        return steps.ReleaseArea(
+            generator.label,
+            tuple(stream.sample(PADDOCK_NAMES, stream.choice((0, 1, 1, 2, 3)))),
+            stream.choice([(), (), (), (), (0,), (1,), (0, 1)]),
+            generator.draw_optional(generator.draw_herd_id(), 0.3),
+            generator.draw_optional(stream.choice((0, 0, 1)), 0.35),
+            generator.draw_flag(0.2),
+        )

@@ -13,6 +13,7 @@ import msgspec
 from cuesta.checker.model.comparison import MismatchError
 from cuesta.checker.model.state import UnspecifiedError
 from tests.model import containment, features, steps
+from tests.model.area_releases import AreaReleases
 from tests.model.convergence import converge
 from tests.model.farmers import Farmers
 from tests.model.faults import Faults
@@ -63,10 +64,14 @@ class Sequence:
         self.world = world = World(node)
         farmers = Farmers(world)
         faults = Faults(world)
+        releases = AreaReleases(world, farmers)
         self._handlers = {
             steps.Operate: farmers.operate,
             steps.OperateConcurrently: farmers.operate_concurrently,
             steps.InterruptReview: partial(farmers.interrupt_review, perform_step=self._dispatch_step),
+            steps.ReleaseArea: releases.release_area,
+            steps.UndoAreaRelease: releases.undo_release,
+            steps.EndAreaHazard: releases.end_hazard,
             steps.TransferCollar: partial(features.transfer_collar, world),
             steps.CorrectEarTag: partial(features.correct_ear_tag, world),
             steps.SavePaddock: partial(features.save_paddock, world),

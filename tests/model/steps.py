@@ -20,6 +20,29 @@ class Operate(_Step):
     mode: Literal["plain", "reviewed", "repeated", "patch", "import"] = "plain"
 
 
+class ReleaseArea(_Step):
+    """The staff release boxes in `paddock_names`, whole ranches, and a herd of the first ranch.
+
+    With `extended_age`, they extend the release that is so many before the latest.
+    """
+
+    label: str
+    paddock_names: tuple[str, ...] = ()
+    ranch_indexes: tuple[int, ...] = ()
+    herd_id: str | None = None
+    extended_age: int | None = None
+    is_repeated: bool = False
+
+
+class UndoAreaRelease(_Step):
+    label: str
+    age: int = 0
+
+
+class EndAreaHazard(_Step):
+    age: int = 0
+
+
 class SavePaddock(_Step):
     """Without `shape`, it deletes the paddock."""
 
@@ -208,6 +231,9 @@ class CheckProof(_Step):
 
 Step = (
     Operate
+    | ReleaseArea
+    | UndoAreaRelease
+    | EndAreaHazard
     | SavePaddock
     | OperateConcurrently
     | InterruptReview

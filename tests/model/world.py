@@ -110,6 +110,8 @@ class World:
         self.withheld_versions = set()  # Each is a silent collar's name, and a reissue of the backup's fence.
         self.version_floor = -1  # Versions from after the latest restore are above this value.
         self.has_uplink_orders = True  # This is false if the latest restore lacked the order of uplinks.
+        self.area_releases = ()  # These are the releases across ranches, the oldest first.
+        self.failed_undos = set()  # Each is the id of such a release, and that of a ranch.
         self.devices = {}
         for index, name in enumerate(COLLAR_NAMES):
             dev_eui = self._insert_dev_euis(name)

@@ -104,7 +104,7 @@ async def test_restore_suspends_unknown_destinations_and_keeps_their_events(
     await asyncio.to_thread(after_restore.restore_destinations, database_url, ["north/kept"])
     assert "north/removed" in capsys.readouterr().out
     [lease] = await outbox.lease_recipients(database, [ranch.id], 9)
-    events, _ = await outbox.read_undelivered_events(database, lease, START)
+    events, _ = await outbox.read_undelivered_events(database, lease, lambda _: START)
     assert (lease.url, len(events)) == ("kept-url", 1)
 
 

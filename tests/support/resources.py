@@ -61,3 +61,10 @@ async def create_resources(ranch, *, is_staff, is_released):
         "device_token": device["token"],
         "code": (await call_api("POST", f"{people_path}/invitations", name="Bea"))["code"],
     }
+
+
+async def create_release(server, ranch_id):
+    """Release a ranch and an area that is far from all ranches, and return the id of that release."""
+    geometry = {"type": "Polygon", "coordinates": [[[10, 10], [10.1, 10], [10.1, 10.1], [10, 10]]]}
+    body = {"ranch_ids": [ranch_id], "geometry": geometry}
+    return (await server.send_request("POST", "/v1/releases", body)).json["id"]

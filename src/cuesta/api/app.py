@@ -118,7 +118,12 @@ def create_app(database: Database, settings: NodeSettings, live_view: LiveView, 
         networks,
         release_routes,
     )
-    routers = [*(module.router for module in modules), registration.bulk_router, release_routes.file_router]
+    routers = [
+        *(module.router for module in modules),
+        registration.bulk_router,
+        release_routes.file_router,
+        destinations.cooperative_router,
+    ]
     for router in [*routers, *map(create_feature_router, COLLECTION_PATHS)]:
         app.include_router(router, responses={"4XX": _PROBLEM_RESPONSE, 503: _PROBLEM_RESPONSE})
     for path in ("/", "/console"):

@@ -6,7 +6,7 @@ from typing import Annotated, Any
 
 from fastapi import Depends, Query
 
-from cuesta.api.access import MANAGER_ONLY, Caller, OwnTokens, check_role, has_role
+from cuesta.api.access import MANAGER_ONLY, Caller, OwnTokens, StaffCaller, check_role, has_role
 from cuesta.api.attempts import KeyedAttempt
 from cuesta.api.context import Context
 from cuesta.api.paging import Cursor, Limit, build_page
@@ -19,8 +19,12 @@ from cuesta.schema.base import DEFAULT_PAGE_SIZE, Page, RanchId, ResourceId
 from cuesta.schema.notifications import Destination, DestinationRequest, SavedDestination, Subscription
 from cuesta.storage.notifications import destinations
 from cuesta.storage.notifications.destinations import Address, DestinationChange
+from cuesta.storage.ranches.ranch_records import COOPERATIVE_ID
 
 router = create_router("notifications", f"{RANCH_PATH}/destinations")
+cooperative_router = create_router("notifications", "/destinations")
+
+_ConfirmDiscard = Annotated[bool, Query(description="Permits discarding undelivered events.")]
 
 
 async def _list_own_memberships(caller: Caller, own_tokens: OwnTokens) -> list[str] | None:
@@ -95,10 +99,53 @@ async def request_test_message(context: Context, change: _Change) -> Destination
 async def delete_destination(
     context: Context,
     change: _Change,
-    confirm_discard: Annotated[bool, Query(description="Permits discarding undelivered events.")] = False,
+    confirm_discard: _ConfirmDiscard = False,
 ) -> None:
     """Remove one's own destination. An owner may remove any."""
     await destinations.delete_destination(context.database, change, confirm_discard)
+
+
+async def _describe_cooperative_change(
+    caller: StaffCaller, destination_id: ResourceId, attempt: KeyedAttempt
+) -> DestinationChange:
+    return DestinationChange(COOPERATIVE_ID, destination_id, caller.name, None, attempt)
+
+
+_CooperativeChange = Annotated[DestinationChange, Depends(_describe_cooperative_change)]
+
+
+@cooperative_router.get("", dependencies=MANAGER_ONLY)
+async def list_cooperative_destinations(
+    context: Context, cursor: Cursor = None, limit: Limit = DEFAULT_PAGE_SIZE
+) -> Page[Destination]:
+    """List the destinations that receive the events of all ranches."""
+    return await list_destinations(context, None, COOPERATIVE_ID, cursor, limit)
+
+
+@cooperative_router.put("/{destination_id}", dependencies=MANAGER_ONLY)
+async def put_cooperative_destination(
+    context: Context, change: _CooperativeChange, request: DestinationRequest
+) -> SavedDestination:
+    return await put_destination(context, change, request)
+
+
+@cooperative_router.patch("/{destination_id}", dependencies=MANAGER_ONLY)
+async def update_cooperative_subscription(
+    context: Context, caller: StaffCaller, change: _CooperativeChange, request: Subscription
+) -> Destination:
+    return await update_subscription(context, caller, change, request)
+
+
+@cooperative_router.post("/{destination_id}/test", status_code=202, dependencies=MANAGER_ONLY)
+async def request_cooperative_test_message(context: Context, change: _CooperativeChange) -> Destination:
+    return await request_test_message(context, change)
+
+
+@cooperative_router.delete("/{destination_id}", status_code=204, dependencies=MANAGER_ONLY)
+async def delete_cooperative_destination(
+    context: Context, change: _CooperativeChange, confirm_discard: _ConfirmDiscard = False
+) -> None:
+    await delete_destination(context, change, confirm_discard)
 
 
 def _get_settings(request: Subscription) -> dict[str, Any]:

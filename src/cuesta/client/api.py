@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import replace
 from typing import Self
 
+from cuesta.client.destinations import DestinationClient
 from cuesta.client.inventory import InventoryClient
 from cuesta.client.networks import NetworkClient
 from cuesta.client.people import PeopleClient, change_access
@@ -79,6 +80,11 @@ class CuestaClient:
     @property
     def networks(self) -> NetworkClient:
         return NetworkClient(self._root / "networks")
+
+    @property
+    def notifications(self) -> DestinationClient:
+        """Return the operations on the destinations that receive the events of all ranches."""
+        return DestinationClient(self._root / "destinations")
 
     @property
     def releases(self) -> ReleaseClient:

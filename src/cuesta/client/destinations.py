@@ -1,4 +1,4 @@
-"""The API's operations on the destinations of one ranch's notifications."""
+"""The API's operations on the destinations of one ranch, or of the cooperative."""
 
 from collections.abc import AsyncIterator
 

@@ -8,7 +8,7 @@ from msgspec import Struct
 from cuesta.event_types import EventType
 
 
-class NotifiedEvent(Struct, frozen=True):
+class NotifiedEvent(Struct, frozen=True, omit_defaults=True):
     sequence: int
     type: EventType
     occurred_at: datetime
@@ -17,10 +17,14 @@ class NotifiedEvent(Struct, frozen=True):
     herd_id: str | None
     edit_id: str | None
     details: dict[str, Any]
+    # Only a notification of the whole cooperative has these.
+    ranch_id: str | None = None
+    ranch_name: str | None = None
+    time_zone: str | None = None
 
 
 class Notification(Struct, frozen=True, omit_defaults=True):
-    ranch_id: str
+    ranch_id: str | None  # This is None for the whole cooperative, whose `ranch_name` is empty.
     ranch_name: str
     time_zone: str
     events: list[NotifiedEvent]  # A test notification has no events.

@@ -63,9 +63,12 @@ def compose_message(
             sections[heading].append(_format_item(group, phrases, time_zone, replacements))
     if returned := sections.pop(heading := phrases[_RETURN_KEY][0], None):
         sections[heading] = returned  # It needs no action, so it is last.
-    ranch_name = notification.ranch_name.translate(replacements)[: size_limit // 4]
+    ranch_name = (notification.ranch_name or phrases["cooperative"]).translate(replacements)[
+        : size_limit // 4
+    ]
     if not sections:
-        heading, body = phrases["withheld" if notification.is_withheld else "test"]
+        test_key = "test" if notification.ranch_id else "cooperative_test"
+        heading, body = phrases["withheld" if notification.is_withheld else test_key]
         return Message(f"{ranch_name}: {heading}", body)
     title = f"{ranch_name}: {next(iter(sections))}"
     for body in _generate_bodies(sections, phrases):
@@ -145,6 +148,7 @@ def _format_item(
         return f"{datetime.fromtimestamp(timestamp, time_zone):%Y-%m-%d %H:%M}"
 
     event = events[0]
+    time_zone = load_time_zone(event.time_zone) if event.time_zone else time_zone
     details = events[0].details
     occurred_at = event.occurred_at.timestamp()
     # The first of these that an event has is its name in a summary.
@@ -165,8 +169,9 @@ def _format_item(
         pulse_count=details.get("pulse_count"),
         **{field: (value or "-").translate(replacements) for field, value in user_texts.items()},
     )
-    line = f"- {format_time(occurred_at)}: {text}"
-    name = next(filter(None, user_texts.values())).translate(replacements)
+    ranch_prefix = f"{event.ranch_name.translate(replacements)}: " if event.ranch_name else ""
+    line = f"- {format_time(occurred_at)}: {ranch_prefix}{text}"
+    name = ranch_prefix + next(filter(None, user_texts.values())).translate(replacements)
     if not (position := details.get("position")):
         return _Item(line, name, name)
     longitude, latitude = position

@@ -177,6 +177,10 @@ def release_ranch(ranch: RanchModel, release: operations.ReleaseRanch) -> None:
     release_herds(ranch, release.label, ranch.herd_keys.values())
 
 
+def release_named_herds(ranch: RanchModel, release: operations.ReleaseHerds) -> None:
+    release_herds(ranch, release.label, list(map(ranch.get_herd_key, release.herd_ids)))
+
+
 def release_herds(ranch: RanchModel, label: str, keys: Collection[str]) -> None:
     move = ranch.create_move(label, None, ranch.now_s)._replace(release_label=label)
     for key in keys:

@@ -74,6 +74,19 @@ class UndoRelease(_Operation, frozen=True):
     pass
 
 
+class ReleaseHerds(_Operation, frozen=True):
+    """One ranch's part of a release across ranches."""
+
+    herd_ids: tuple[str, ...]
+
+
+class UndoReleases(_Operation, frozen=True):
+    """One ranch's part of the undo of a release across ranches, whose changes are `release_labels`."""
+
+    release_labels: tuple[str, ...]
+    undone_labels: tuple[str, ...]  # These are the changes of all undone releases across ranches.
+
+
 class CreateHerd(_Operation, frozen=True):
     id: str
     dev_euis: tuple[str, ...] = ()
@@ -123,7 +136,7 @@ class RetireCollar(_Operation, frozen=True):
     old_dev_eui: str
 
 
-Undo = UndoEdit | UndoChange | UndoHerdChange | UndoRelease
+Undo = UndoEdit | UndoChange | UndoHerdChange | UndoRelease | UndoReleases
 Operation = (
     SaveEdit
     | SaveTransit
@@ -135,6 +148,8 @@ Operation = (
     | RejoinHerd
     | ReleaseRanch
     | UndoRelease
+    | ReleaseHerds
+    | UndoReleases
     | CreateHerd
     | JoinHerd
     | MergeHerds

@@ -16,6 +16,8 @@ _UNDOABLE_HANDLERS: _Handlers = {
     operations.CancelEdit: edits.cancel_edit,
     operations.RejoinHerd: herds.rejoin_herd,
     operations.ReleaseRanch: edits.release_ranch,
+    operations.ReleaseHerds: edits.release_named_herds,
+    operations.UndoReleases: undo.undo_releases,
     operations.UndoEdit: undo.undo_edit,
     operations.UndoChange: undo.undo_change,
     operations.UndoHerdChange: undo.undo_herd_change,

@@ -1,5 +1,7 @@
 """Operations that revert a change. Each function modifies `ranch`."""
 
+from collections.abc import Collection, Iterable
+
 from cuesta.checker.model import operations
 from cuesta.checker.model.edits import apply_policy, drop_unused_transits, release_herds
 from cuesta.checker.model.state import (
@@ -124,6 +126,19 @@ def undo_release(ranch: RanchModel, _: operations.UndoRelease) -> None:
     if not _list_releases(ranch):
         raise RefusalError("not_released")
     _revert_releases(ranch)
+
+
+def undo_releases(ranch: RanchModel, undo: operations.UndoReleases) -> None:
+    def select_herds(keys: Iterable[str], labels: Collection[str]) -> list[str]:
+        return [key for key in keys if ranch.get_current_move(key).release_label in labels]
+
+    herd_keys = select_herds(ranch.herd_keys.values(), undo.release_labels)
+    while herd_keys := select_herds(herd_keys, undo.undone_labels):
+        move = max(map(ranch.get_current_move, herd_keys), key=lambda each: each.sequence)
+        change = ranch.changes[move.release_label or ""]
+        other_keys = set(ranch.herd_keys.values()).difference(herd_keys)
+        deltas = {key: delta for key, delta in change.deltas.items() if key not in other_keys}
+        _revert_change(ranch, change._replace(deltas=deltas))
 
 
 def copy_without_releases(ranch: RanchModel) -> RanchModel:

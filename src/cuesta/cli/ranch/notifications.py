@@ -9,6 +9,7 @@ import typer
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.common.session import Columns, Session, api_command
 from cuesta.cli.people.common import find_person
+from cuesta.client.destinations import DestinationClient
 from cuesta.client.people import PeopleClient
 from cuesta.event_types import EventType
 from cuesta.schema.notifications import Destination, DestinationRequest, Language, Subscription
@@ -30,6 +31,9 @@ _PersonOption = Annotated[
     typer.Option(help="The person whose access it ends with. An empty value gives it to the ranch."),
 ]
 _StaffOption = Annotated[bool, typer.Option("--staff", help="Find --person among the cooperative's staff.")]
+_CooperativeOption = Annotated[
+    bool, typer.Option("--cooperative", help="Act on the destinations that get the events of all ranches.")
+]
 
 _COLUMNS: Columns[Destination] = {
     "Name": lambda destination: destination.id,
@@ -57,14 +61,15 @@ async def add_destination(
     event_types: _EventsOption = None,
     person: _PersonOption = None,
     is_staff: _StaffOption = False,
+    is_cooperative: _CooperativeOption = False,
     replace: Annotated[bool, typer.Option("--replace", help="Change an existing destination's URL.")] = False,
 ) -> None:
     """Send the ranch's events to a destination. Requires a manager."""
-    ranch = await session.select_ranch()
-    people = session.client.staff if is_staff else ranch.people
+    notifications = await _select_destinations(session, is_cooperative)
+    people = session.client.staff if is_staff or is_cooperative else (await session.select_ranch()).people
     subscription = await _build_subscription(people, language, event_types, person)
     options = subscription.model_dump(exclude_unset=True)
-    saved = await ranch.notifications.put_destination(
+    saved = await notifications.put_destination(
         destination_id, DestinationRequest(url=destination_url, replace=replace, **options)
     )
     secret_text = f" Its signing secret is {saved.webhook_secret}" if saved.webhook_secret else ""
@@ -81,28 +86,31 @@ async def update_subscription(
     event_types: _EventsOption = None,
     person: _PersonOption = None,
     is_staff: _StaffOption = False,
+    is_cooperative: _CooperativeOption = False,
 ) -> None:
     """Choose whom a destination belongs to, the events that it receives, and their language."""
-    ranch = await session.select_ranch()
-    people = session.client.staff if is_staff else ranch.people
+    notifications = await _select_destinations(session, is_cooperative)
+    people = session.client.staff if is_staff or is_cooperative else (await session.select_ranch()).people
     subscription = await _build_subscription(people, language, event_types, person)
-    saved = await ranch.notifications.update_subscription(destination_id, subscription)
+    saved = await notifications.update_subscription(destination_id, subscription)
     session.print_result(saved, f"{saved.id} receives, in {saved.language}: {', '.join(saved.event_types)}.")
 
 
 @app.command("list")
 @api_command
-async def list_destinations(session: Session) -> None:
+async def list_destinations(session: Session, is_cooperative: _CooperativeOption = False) -> None:
     """List the destinations, and whether they work."""
-    ranch = await session.select_ranch()
-    await session.print_items(ranch.notifications.list_destinations(), _COLUMNS, ranch)
+    ranch = None if is_cooperative else await session.select_ranch()
+    await session.print_items((ranch or session.client).notifications.list_destinations(), _COLUMNS, ranch)
 
 
 @app.command("test")
 @api_command
-async def send_test_message(session: Session, destination_id: _IdArgument) -> None:
+async def send_test_message(
+    session: Session, destination_id: _IdArgument, is_cooperative: _CooperativeOption = False
+) -> None:
     """Send a test message, and wait for the outcome of the next attempt."""
-    notifications = (await session.select_ranch()).notifications
+    notifications = await _select_destinations(session, is_cooperative)
     requested = await notifications.request_test_message(destination_id)
     if requested.is_suspended:
         raise CommandError(f"{destination_id} is suspended; see `cuesta restore-destinations`", EXIT_FAILURE)
@@ -130,11 +138,16 @@ async def remove_destination(
     confirm_discard: Annotated[
         bool, typer.Option("--confirm-discard", help="Discard its undelivered events.")
     ] = False,
+    is_cooperative: _CooperativeOption = False,
 ) -> None:
     """Remove a destination. To correct its address and keep its undelivered events, use `add --replace`."""
-    notifications = (await session.select_ranch()).notifications
+    notifications = await _select_destinations(session, is_cooperative)
     await notifications.delete_destination(destination_id, confirm_discard=confirm_discard)
     session.print_result({"removed": destination_id}, f"Removed destination {destination_id}.")
+
+
+async def _select_destinations(session: Session, is_cooperative: bool) -> DestinationClient:
+    return (session.client if is_cooperative else await session.select_ranch()).notifications
 
 
 async def _build_subscription(

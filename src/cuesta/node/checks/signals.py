@@ -14,6 +14,7 @@ from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.storage.connection.database import Database
 from cuesta.storage.cooperative.event_stream import number_events
 from cuesta.storage.errors import StoreUnavailableError
+from cuesta.storage.ranches.ranch_records import COOPERATIVE_ID
 from cuesta.storage.signals import Signals, poll_signals
 
 INTERVAL_S = 1.0  # A collar's reports are at least 10 s apart, so an escape is known before its return.
@@ -51,6 +52,7 @@ class SignalPolls:
             [ranch.ranch_id for ranch in self._ranches.list_all()],
             [
                 *self._take_outbox_ids(),
+                *[COOPERATIVE_ID] * self._ownership.is_coordinator,
                 *filter(self._ownership.is_held, previous.outboxes if previous else ()),
             ],
             previous and previous.stream_cursor,

@@ -16,6 +16,7 @@ from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.storage.connection.database import Database
 from cuesta.storage.notifications import outbox
 from cuesta.storage.notifications.recipients import replace_recipients
+from cuesta.storage.ranches.ranch_records import COOPERATIVE_ID
 
 MAX_CONCURRENT_DELIVERIES = 32
 SEND_TIMEOUT_S = 0.75 * outbox.LEASE.total_seconds()
@@ -61,15 +62,13 @@ class Notifier:
             await outbox.skip_events(self._database, lease, lease.last_sequence)
 
     async def _deliver_events(self, lease: outbox.Lease) -> None:
-        now = self._clock.get_time(lease.ranch_id)
-        rows, cursor = await outbox.read_undelivered_events(self._database, lease, now)
+        rows, cursor = await outbox.read_undelivered_events(self._database, lease, self._clock.get_time)
         if not (rows or lease.is_test_pending or lease.is_withheld):
             await outbox.skip_events(self._database, lease, cursor)
             return
         events = msgspec.convert(rows, list[NotifiedEvent])
-        notification = Notification(
-            lease.ranch_id, lease.ranch_name, lease.time_zone, events, lease.is_withheld
-        )
+        ranch_id = None if lease.ranch_id == COOPERATIVE_ID else lease.ranch_id
+        notification = Notification(ranch_id, lease.ranch_name, lease.time_zone, events, lease.is_withheld)
         recipient = lease.ranch_id, lease.destination_id, lease.url, lease.recipient_key
         send = partial(_send_notification, lease, notification)
         sent_count = await self._threads.run_send(recipient, send, SEND_TIMEOUT_S)

@@ -21,6 +21,7 @@ from cuesta.storage.grazing.stays import archive_stays
 from cuesta.storage.maintenance.receipt_packing import build_block_trim, write_receipt_history
 from cuesta.storage.plans.change_records import fetch_last_changes, fetch_patches
 from cuesta.storage.plans.loading import load_plans
+from cuesta.storage.ranches.ranch_records import COOPERATIVE_ID
 from cuesta.storage.ranches.transactions import LockedRanch, write_ranch
 
 CONCURRENT_RANCH_COUNT = 3
@@ -120,10 +121,13 @@ _DELETE_CHANGES = f"""
     )
 """
 
-_DELETE_EVENTS = """
+_DELETE_EVENTS = f"""
     DELETE FROM events WHERE ranch_id = $1
         AND sequence IN (SELECT sequence FROM events WHERE ranch_id = $1 AND occurred_at < $2 LIMIT $3)
         AND sequence <= ALL (SELECT delivered_sequence FROM recipients WHERE ranch_id = $1)
+        AND stream_sequence <= ALL (
+            SELECT delivered_sequence FROM recipients WHERE ranch_id = '{COOPERATIVE_ID}'
+        )
 """
 
 # An escape keeps its reports until it is deleted itself, so that their replays remain duplicates.

@@ -28,6 +28,7 @@ CREATE TABLE release_tasks (
     requested_at float8 NOT NULL,  -- By the database's clock.
     ranch_revision bigint,  -- When the herds were selected.
     herd_keys text[] NOT NULL DEFAULT '{}',
+    other_keys text[] NOT NULL DEFAULT '{}',  -- The ranch's herds that were not selected then.
     conflicts jsonb NOT NULL DEFAULT '[]',  -- The details of the events about moves into the area.
     is_pending boolean NOT NULL DEFAULT true,
     change_id text COLLATE "C",

@@ -1,4 +1,4 @@
-"""The destinations of a ranch's notifications. A new one receives the events after its creation."""
+"""The destinations of a ranch, or of the cooperative. A new one receives the events after its creation."""
 
 from collections.abc import Collection
 from dataclasses import dataclass
@@ -15,21 +15,32 @@ from cuesta.storage.people.access_log import Action, NewEntry, append_entries
 from cuesta.storage.people.entitlement import AWAITS_REINSTATEMENT, HAS_ACCESS, IS_UNASSIGNED, IS_WITHHELD
 from cuesta.storage.people.tokens import fetch_member
 from cuesta.storage.ranches.attempts import Attempt, claim_request
-from cuesta.storage.ranches.ranch_records import fetch_ranch
+from cuesta.storage.ranches.ranch_records import COOPERATIVE_ID, fetch_ranch
 
 # The events about single edits are for programs: `herd_ready` tells a person the same.
 _DEFAULT_EVENT_TYPES = [name for name in get_args(EventType) if not name.startswith("edit_")]
+# All types, of all ranches, would hide the few that the staff must act on.
+_DEFAULT_COOPERATIVE_EVENT_TYPES = [
+    "ranch_released",
+    "animal_outside",
+    "gateway_silent",
+    "notification_failing",
+]
 MAX_COUNTED_EVENTS = 1000
 _IS_SELECTED = "ranch_id = $1 AND destination_id = $2"
 _IS_OWN_RECIPIENT = "(r.ranch_id, r.destination_id) = (d.ranch_id, d.destination_id)"
+_CURSOR = f"(SELECT min(delivered_sequence) FROM recipients r WHERE {_IS_OWN_RECIPIENT})"
 _SELECT_DESTINATIONS = f"""
     SELECT destination_id, service, webhook_secret, language, event_types, is_suspended, membership_id::text,
         member.*, {HAS_ACCESS}, {IS_UNASSIGNED}, {IS_WITHHELD}, summary.*, (
             SELECT count(*) FROM (
-                SELECT FROM events WHERE ranch_id = d.ranch_id AND type = ANY (event_types) AND sequence > (
-                    SELECT min(delivered_sequence) FROM recipients r WHERE {_IS_OWN_RECIPIENT}
-                ) AND ({HAS_ACCESS} OR {AWAITS_REINSTATEMENT}) LIMIT {MAX_COUNTED_EVENTS}
-            ) AS undelivered
+                SELECT FROM events WHERE ranch_id = d.ranch_id AND type = ANY (event_types)
+                    AND sequence > {_CURSOR}
+                UNION ALL
+                SELECT FROM events WHERE d.ranch_id = '{COOPERATIVE_ID}' AND type = ANY (event_types)
+                    AND stream_sequence > {_CURSOR}
+                LIMIT {MAX_COUNTED_EVENTS}
+            ) AS undelivered WHERE {HAS_ACCESS} OR {AWAITS_REINSTATEMENT}
         )
     FROM destinations d LEFT JOIN LATERAL (
         SELECT person_id::text, name FROM tokens WHERE membership_id = d.membership_id
@@ -92,7 +103,7 @@ async def put_destination(
 ) -> DestinationRecord:
     """An existing one keeps its undelivered events, omitted settings and, for the same URL, secret."""
     async with database.write() as connection:
-        await fetch_ranch(connection, change.ranch_id)
+        await _check_ranch(connection, change.ranch_id)
         if await claim_request(connection, change.attempt):
             await _save_address(connection, change, address, may_replace)
             await _save_settings(connection, change, settings)
@@ -156,9 +167,14 @@ async def list_destinations(
 ) -> list[DestinationRecord]:
     query = f"{_SELECT_DESTINATIONS} AND ranch_id = $1 AND destination_id > $2 ORDER BY 1 LIMIT $3"
     async with database.read() as connection:
-        await fetch_ranch(connection, ranch_id)
+        await _check_ranch(connection, ranch_id)
         rows = await connection.fetch(query, ranch_id, after, limit)
     return [DestinationRecord(*row) for row in rows]
+
+
+async def _check_ranch(connection: Connection, ranch_id: str) -> None:
+    if ranch_id != COOPERATIVE_ID:
+        await fetch_ranch(connection, ranch_id)
 
 
 async def _save_address(
@@ -184,7 +200,7 @@ async def _save_address(
         address.url,
         address.service,
         address.webhook_secret,
-        _DEFAULT_EVENT_TYPES,
+        _DEFAULT_COOPERATIVE_EVENT_TYPES if change.ranch_id == COOPERATIVE_ID else _DEFAULT_EVENT_TYPES,
         may_replace,
     )
     if not is_saved:

@@ -3,11 +3,13 @@
 Each recipient has a cursor in its ranch's log. Any node may lease a recipient whose cursor is behind, and
 sends it one message. The cursor advances only after the recipient has accepted that, so another node repeats
 the message when the lease of a failed node expires. While a destination's events are withheld, the cursor
-stays where it is.
+stays where it is. A destination of the whole cooperative has its cursor in the stream of all ranches' events.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import timedelta
+from functools import partial
 from typing import Any
 
 from cuesta.event_types import EventType
@@ -15,6 +17,7 @@ from cuesta.storage.connection.database import Database
 from cuesta.storage.people.entitlement import AWAITS_REINSTATEMENT, HAS_ACCESS, IS_WITHHELD
 from cuesta.storage.progress.herd_states import fetch_herds
 from cuesta.storage.ranches.event_log import NewEvent, append_events
+from cuesta.storage.ranches.ranch_records import COOPERATIVE_ID
 from cuesta.storage.ranches.transactions import read_ranch
 
 LEASE = timedelta(seconds=20)
@@ -27,10 +30,15 @@ PERMANENT_FAILURE_COUNT = 10  # These attempts take about four minutes, and try 
 # A time beyond the longest delay comes from a clock that was ahead. LEASE is the margin.
 IS_DUE = f"""(next_attempt_at <= now() OR next_attempt_at > now() + interval '{LEASE}' + CASE
     WHEN failure_count = 0 THEN interval '{LEASE}' ELSE interval '{MAX_RETRY_DELAY}' END)"""
-RECIPIENTS = """
-    recipients r JOIN destinations d USING (ranch_id, destination_id)
-    LEFT JOIN event_counters USING (ranch_id)
+# This adds `last_sequence` to the destination `d`.
+JOIN_LAST_SEQUENCE = f"""
+    CROSS JOIN LATERAL (
+        SELECT CASE WHEN d.ranch_id = '{COOPERATIVE_ID}' THEN (SELECT max(stream_sequence) FROM events)
+            ELSE (SELECT last_sequence FROM event_counters c WHERE c.ranch_id = d.ranch_id) END
+        OFFSET 0
+    ) AS log (last_sequence)
 """
+RECIPIENTS = f"recipients r JOIN destinations d USING (ranch_id, destination_id) {JOIN_LAST_SEQUENCE}"
 HAS_WORK = f"""(
     url IS NOT NULL AND NOT is_suspended AND ({HAS_ACCESS} OR NOT {AWAITS_REINSTATEMENT}) AND (
         is_test_pending OR recipient_key = '' OR CASE WHEN {IS_WITHHELD}
@@ -39,6 +47,19 @@ HAS_WORK = f"""(
 )"""
 # A recipient that has failed yields to the others, but for a limited time, since it may work again.
 _FAILURE_PENALTY = f"least(failure_count * interval '1 minute', interval '{MAX_RETRY_DELAY}')"
+_EVENT_COLUMNS = (
+    "type, to_timestamp(occurred_at) AS occurred_at, dev_eui, edit_id, details, animal_id, herd_id"
+)
+_SELECT_RANCH_EVENTS = f"""
+    SELECT sequence, {_EVENT_COLUMNS} FROM described_events
+    WHERE ranch_id = $1 AND sequence > $2 AND sequence <= $3 AND type = ANY ($4) ORDER BY sequence LIMIT $5
+"""
+_SELECT_COOPERATIVE_EVENTS = f"""
+    SELECT stream_sequence AS sequence, {_EVENT_COLUMNS}, ranch_id, name AS ranch_name, time_zone
+    FROM described_events JOIN ranches USING (ranch_id)
+    WHERE $1 = '{COOPERATIVE_ID}' AND stream_sequence > $2 AND stream_sequence <= $3 AND type = ANY ($4)
+    ORDER BY stream_sequence LIMIT $5
+"""
 _IS_LEASED_RECIPIENT = "(ranch_id, destination_id, recipient_key) = ($1, $2, $3)"
 
 
@@ -73,11 +94,12 @@ async def lease_recipients(database: Database, ranch_ids: list[str], limit: int)
                 ORDER BY next_attempt_at + {_FAILURE_PENALTY} LIMIT $1 FOR UPDATE OF r SKIP LOCKED
             )
             UPDATE recipients r SET next_attempt_at = now() + $2
-            FROM due JOIN ranches USING (ranch_id)
+            FROM due LEFT JOIN ranches USING (ranch_id)
             WHERE (r.ranch_id, r.destination_id, r.recipient_key)
                 = (due.ranch_id, due.destination_id, due.recipient_key)
-            RETURNING r.ranch_id, r.destination_id, r.recipient_key, name, time_zone, url, webhook_secret,
-                language, event_types, has_access, is_withheld, is_test_pending, size_limit, due.cursor,
+            RETURNING r.ranch_id, r.destination_id, r.recipient_key, coalesce(name, ''),
+                coalesce(time_zone, 'UTC'), url, webhook_secret, language,
+                event_types, has_access, is_withheld, is_test_pending, size_limit, due.cursor,
                 due.last_sequence
             """,
             limit,
@@ -88,18 +110,13 @@ async def lease_recipients(database: Database, ranch_ids: list[str], limit: int)
 
 
 async def read_undelivered_events(
-    database: Database, lease: Lease, now: float
+    database: Database, lease: Lease, get_time: Callable[[str], float]
 ) -> tuple[list[dict[str, Any]], int]:
     """Return the next events that the recipient is to be told of, and the cursor after them."""
     if lease.is_withheld:
         return [], lease.cursor
     rows = await database.fetch(
-        """
-        SELECT sequence, type, to_timestamp(occurred_at) AS occurred_at, dev_eui, edit_id, details, animal_id,
-            herd_id
-        FROM described_events WHERE ranch_id = $1 AND sequence > $2 AND sequence <= $3 AND type = ANY ($4)
-        ORDER BY sequence LIMIT $5
-        """,
+        _SELECT_COOPERATIVE_EVENTS if lease.ranch_id == COOPERATIVE_ID else _SELECT_RANCH_EVENTS,
         lease.ranch_id,
         lease.cursor,
         lease.last_sequence,
@@ -107,12 +124,15 @@ async def read_undelivered_events(
         MAX_EVENTS_PER_MESSAGE,
     )
     cursor = rows[-1]["sequence"] if len(rows) == MAX_EVENTS_PER_MESSAGE else lease.last_sequence
-    if any(row["type"] == "herd_ready" for row in rows):
-        # A farmer opens the gate on this message, so it is sent only while it is true.
-        async with read_ranch(database, lease.ranch_id, lambda: now) as ranch:
+    # A farmer opens the gate on `herd_ready`, so it is sent only while it is true.
+    ready_edit_ids = set()
+    for ranch_id in sorted(
+        {row.get("ranch_id", lease.ranch_id) for row in rows if row["type"] == "herd_ready"}
+    ):
+        async with read_ranch(database, ranch_id, partial(get_time, ranch_id)) as ranch:
             herds = await fetch_herds(ranch, None)
-        ready_edit_ids = {herd.due_move.edit_id for herd in herds if herd.readiness == "ready"}
-        rows = [row for row in rows if row["type"] != "herd_ready" or row["edit_id"] in ready_edit_ids]
+        ready_edit_ids |= {herd.due_move.edit_id for herd in herds if herd.readiness == "ready"}
+    rows = [row for row in rows if row["type"] != "herd_ready" or row["edit_id"] in ready_edit_ids]
     return [dict(row) for row in rows], cursor
 
 
@@ -164,7 +184,7 @@ async def record_failure(
             RETRY_STEP,
             MAX_RETRY_DELAY,
         )
-        if failure_count == PERMANENT_FAILURE_COUNT:
+        if failure_count == PERMANENT_FAILURE_COUNT and lease.ranch_id != COOPERATIVE_ID:
             details = {"destination_id": lease.destination_id}
             await append_events(
                 connection, [NewEvent(lease.ranch_id, "notification_failing", now, details=details)]

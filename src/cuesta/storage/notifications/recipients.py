@@ -8,7 +8,7 @@ cursor. A new one starts at the placeholder's, so a corrected address gets what 
 from collections.abc import Mapping
 
 from cuesta.storage.connection.database import Connection, Database
-from cuesta.storage.notifications.outbox import Lease
+from cuesta.storage.notifications.outbox import JOIN_LAST_SEQUENCE, Lease
 
 
 async def add_placeholders(
@@ -16,12 +16,11 @@ async def add_placeholders(
 ) -> None:
     """Add the placeholder of one destination, or by default of all."""
     await connection.execute(
-        """
+        f"""
         INSERT INTO recipients (ranch_id, destination_id, delivered_sequence, is_test_pending)
         SELECT ranch_id, destination_id, coalesce(min(delivered_sequence), min(last_sequence), 0),
             bool_or(is_test_pending) IS TRUE
-        FROM destinations
-        LEFT JOIN recipients USING (ranch_id, destination_id) LEFT JOIN event_counters USING (ranch_id)
+        FROM destinations d LEFT JOIN recipients USING (ranch_id, destination_id) {JOIN_LAST_SEQUENCE}
         WHERE url IS NOT NULL AND ((ranch_id, destination_id) = ($1, $2) OR $1 IS NULL)
         GROUP BY ranch_id, destination_id
         ON CONFLICT (ranch_id, destination_id, recipient_key) DO UPDATE SET next_attempt_at = now()

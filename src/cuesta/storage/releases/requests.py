@@ -19,12 +19,15 @@ _NOW = "date_part('epoch', clock_timestamp())"
 _SELECT_ANSWERED = "SELECT release_id FROM releases WHERE $1 = ANY (request_ids)"
 _INSERT_TASKS = f"""
     WITH release AS (UPDATE releases SET last_step = last_step + 1 WHERE release_id = $1 RETURNING last_step)
-    INSERT INTO release_tasks
-        (release_id, step, author, requested_at, ranch_id, scope, ranch_revision, herd_keys, conflicts)
+    INSERT INTO release_tasks (
+        release_id, step, author, requested_at, ranch_id, scope, ranch_revision,
+        herd_keys, other_keys, conflicts
+    )
     SELECT $1, last_step, $2, {_NOW}, ranch_id, scope, revision, coalesce(herd_keys, '{{}}'),
-        coalesce(conflicts, '[]')
-    FROM release, json_to_recordset($3)
-        AS task (ranch_id text, scope text, revision bigint, herd_keys text[], conflicts jsonb)
+        coalesce(other_keys, '{{}}'), coalesce(conflicts, '[]')
+    FROM release, json_to_recordset($3) AS task (
+        ranch_id text, scope text, revision bigint, herd_keys text[], other_keys text[], conflicts jsonb
+    )
 """
 
 
@@ -40,6 +43,7 @@ class Target(NamedTuple):
 class Selection:
     target: Target
     herds: list[SurveyedHerd]  # These are to be released.
+    other_herds: list[SurveyedHerd]  # These are all others of the surveyed ranches.
     unlocated_herds: list[SurveyedHerd]
     approaching_herds: list[SurveyedHerd]  # Their next move leads into the area.
     revisions: dict[str, int]  # The key is the ranch id.
@@ -61,23 +65,24 @@ async def select_herds(
     touches it. One whose ranch failed is always selected again.
     """
     async with database.read(BULK_TIMEOUT_S) as connection:
-        states, added_area = {}, None
+        states, area, added_area = {}, target.area, target.area
         if release_id:
             if (release := await fetch_release(connection, release_id)).undone_at:
                 raise ReleaseUndoneError(release)
             states = {
                 each.key: each for each in (await fetch_progress(connection, release_id, get_time)).herds
             }
-            added_area = target.area
             if target.area and release.area:
-                added_area = await asyncio.to_thread(target.area.subtract, Area.from_bytes(release.area))
+                earlier_area = Area.from_bytes(release.area)
+                area = await asyncio.to_thread(earlier_area.add, target.area)
+                added_area = await asyncio.to_thread(target.area.subtract, earlier_area)
         ranch_ids = {*target.ranch_ids, *(ranch_id for ranch_id, _ in target.herds)}
         ranch_ids.update(each.ranch_id for each in states.values() if each.state == "failed")
         revisions = await _fetch_revisions(connection, ranch_ids, is_every_ranch=bool(target.area))
         herds = await survey_herds(
             connection,
             {ranch_id: get_time(ranch_id) for ranch_id in revisions},
-            target.area,
+            area,
             is_every_ranch=True,
             added_area=added_area,
             listed_keys=states.keys(),
@@ -102,7 +107,15 @@ async def select_herds(
         await count_collars(connection, [*selected, *unlocated, *approaching])
     unlocated = [each for each in unlocated if each.collar_count]
     whole_ranch_ids -= {each.ranch_id for each in states.values()} - {each.ranch_id for each in selected}
-    return Selection(target, selected, unlocated, approaching, revisions, whole_ranch_ids)
+    return Selection(
+        target,
+        selected,
+        [each for each in herds if not each.reason],
+        unlocated,
+        approaching,
+        revisions,
+        whole_ranch_ids,
+    )
 
 
 async def find_answered_release(database: Database, attempt: Attempt) -> str | None:
@@ -251,12 +264,16 @@ async def _insert_selection(
         tasks[herd.ranch_id]["herd_keys"].append(herd.key)
     for herd in selection.approaching_herds:
         tasks[herd.ranch_id]["conflicts"].append(herd.conflict)
+    other_keys = defaultdict(list)
+    for herd in selection.other_herds:
+        other_keys[herd.ranch_id].append(herd.key)
     default_scope = "area" if selection.target.area else "herds"
     rows = [
         {
             "ranch_id": ranch_id,
             "scope": "ranch" if ranch_id in selection.whole_ranch_ids else default_scope,
             "revision": selection.revisions[ranch_id],
+            "other_keys": other_keys[ranch_id],
             **tasks[ranch_id],
         }
         for ranch_id in sorted({*tasks, *selection.whole_ranch_ids})

@@ -21,7 +21,8 @@ from cuesta.storage.releases.selection import count_collars, survey_herds
 MAX_RESTORED_TASK_AGE_S = 3600
 
 _SELECT_TASKS = f"""
-    SELECT release_id, step, scope, t.author, name, requested_at, ranch_revision, herd_keys, conflicts,
+    SELECT release_id, step, scope, t.author, name, requested_at, ranch_revision, herd_keys, other_keys,
+        conflicts,
         {RESTORED_AT} - requested_at > CASE scope WHEN 'undo' THEN 0 ELSE {MAX_RESTORED_TASK_AGE_S} END,
         ARRAY(SELECT (herd_key, herd_id) FROM herds WHERE ranch_id = $1)
     FROM release_tasks t, LATERAL (
@@ -39,14 +40,10 @@ _FINISH_TASK = """
         error_message = $7
     WHERE release_id = $1 AND ranch_id = $2 AND step = $3
 """
-_SELECT_LISTED_AND_SPLIT_HERDS = """
-    SELECT herd_key, true FROM herds h WHERE ranch_id = $2 AND EXISTS (
+_SELECT_HERD_ORIGINS = """
+    SELECT herd_key, source_keys, EXISTS (
         SELECT FROM release_herds WHERE release_id = $1 AND herd_key = h.herd_key AND reason NOTNULL
-    )
-    UNION ALL
-    SELECT herd_key, false FROM herds h WHERE ranch_id = $2 AND source_keys && $3 AND NOT EXISTS (
-        SELECT FROM changes WHERE ranch_id = $2 AND revision <= $4 AND h.herd_key = ANY (herd_keys)
-    )
+    ) FROM herds h WHERE ranch_id = $2
 """
 _SELECT_UNDONE_CHANGES = """
     SELECT change_id, release_id = $2 FROM releases JOIN release_tasks USING (release_id)
@@ -63,6 +60,7 @@ class _Task(NamedTuple):
     requested_at: float
     ranch_revision: int | None
     herd_keys: list[str]
+    other_keys: list[str]
     conflicts: list[dict[str, Any]]
     is_outdated: bool
     herds: list[tuple[str, str]]  # These are the key and the id of each herd of the ranch.
@@ -137,14 +135,19 @@ async def _select_further_herds(ranch: LockedRanch, task: _Task) -> set[str]:
     area_bytes = (await fetch_release(connection, task.release_id)).area if task.scope == "area" else None
     area = Area.from_bytes(area_bytes) if area_bytes else None
     herds = await survey_herds(connection, {ranch.ranch_id: ranch.plan_time}, area)
-    arguments = task.release_id, ranch.ranch_id, task.herd_keys, task.ranch_revision
-    rows = await connection.fetch(_SELECT_LISTED_AND_SPLIT_HERDS, *arguments)
-    listed_keys = {key for key, is_listed in rows if is_listed}
-    split_keys = {key for key, is_listed in rows if not is_listed}
-    for herd in herds:
+    rows = await connection.fetch(_SELECT_HERD_ORIGINS, task.release_id, ranch.ranch_id)
+    listed_keys = {key for key, _, is_listed in rows if is_listed}
+    known_keys = {*task.herd_keys, *task.other_keys}
+    # This maps each new herd to the herd of the selection from which it was split, if any.
+    origins = {
+        key: next(filter(known_keys.__contains__, source_keys), None)
+        for key, source_keys, _ in rows
+        if key not in known_keys
+    }
+    for herd in (each for each in herds if each.key in origins):
         if task.scope == "ranch":
             herd.reason = "ranch"
-        elif herd.key in split_keys:
+        elif origins[herd.key] in task.herd_keys:
             herd.reason = herd.reason or "named"
     herds = [each for each in herds if each.reason and each.key not in listed_keys]
     if herds:

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from cuesta.storage.connection.database import Connection
+from cuesta.storage.ranches.ranch_records import COOPERATIVE_ID
 
 # A row that an earlier restore has suspended is only as recent as that restore's backup.
 IS_UNSUSPENDED = "replaced.is_suspended IS NOT TRUE"
@@ -38,7 +39,10 @@ class ReplacedRows(NamedTuple):
                 RETURNING concat_ws('/', {key})
             ), added AS (
                 INSERT INTO {table} AS restored ({names}) SELECT {values} FROM replaced
-                WHERE $2 AND (ranch_id IS NULL OR ranch_id IN (SELECT ranch_id FROM ranches))
+                WHERE $2 AND (
+                    ranch_id IS NULL OR ranch_id = '{COOPERATIVE_ID}'
+                    OR ranch_id IN (SELECT ranch_id FROM ranches)
+                )
                 ON CONFLICT DO NOTHING RETURNING concat_ws('/', {key})
             )
             TABLE overwritten UNION TABLE added

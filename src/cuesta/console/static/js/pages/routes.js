@@ -78,6 +78,7 @@ export const COOPERATIVE_ROUTES = {
   nodes: { tab: "more", view: ["cooperative/nodes.js", "createNodesView"], ...LIST },
   networks: { tab: "more", view: ["cooperative/networks.js", "createNetworksView"], ...LIST },
   network: { tab: "more", view: ["cooperative/networks.js", "createNetworkView"], ...LIST },
+  notifications: { ...RANCH_ROUTES.notifications, role: "manager" },
   staff: { tab: "more", view: ["people/people.js", "createStaffView"], ...LIST, role: "manager" },
   ...ACCESS_ROUTES,
 };

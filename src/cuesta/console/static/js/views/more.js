@@ -27,7 +27,7 @@ export function createRanchMenuView(context) {
 }
 
 export function createCooperativeMenuView(context) {
-  const managerRoutes = hasRole(context.session.identity, "manager") ? ["staff", "access-log"] : [];
+  const managerRoutes = hasRole(context.session.identity, "manager") ? ["notifications", "staff", "access-log"] : [];
   return createMenuView(context, ["networks", "nodes", ...managerRoutes]);
 }
 

@@ -1,4 +1,5 @@
-// Where the ranch's notifications go. A manager adds destinations, and a farmer selects their events.
+// Where the notifications of a ranch, or of the whole cooperative, go.
+// A manager adds destinations, and a farmer selects their events.
 
 import {
   createButton,
@@ -33,7 +34,7 @@ const SHARED_VALUE = "ranch";
 
 export function createNotificationsView(viewContext) {
   const peoplePoller = viewContext.startPoller(() => loadPeople(viewContext), PEOPLE_INTERVAL_MS);
-  const context = { ...viewContext, peoplePoller };
+  const context = { ...viewContext, peoplePoller, isCooperative: !viewContext.store.state.ranch };
   const poller = context.startPoller(() => context.api.listAll(["destinations"]));
   const isManager = hasRole(context.session.identity, "manager");
   const content = createStack();
@@ -62,15 +63,19 @@ export function createNotificationsView(viewContext) {
 }
 
 /** Returns the people whom this user can assign a destination to, or null. */
-async function loadPeople({ api, session }) {
+async function loadPeople({ api, session, store }) {
   if (!hasRole(session.identity, "owner")) return null;
   const staff = hasRole(session.identity, "manager") ? await session.api.listAll(["staff", "people"]) : [];
-  return [...(await api.listAll(["people"])), ...staff];
+  return [...(store.state.ranch ? await api.listAll(["people"]) : []), ...staff];
 }
 
-function describeHolder(destination) {
+function getSharedLabel({ isCooperative }) {
+  return isCooperative ? translate("The whole staff") : translate("The whole ranch");
+}
+
+function describeHolder(context, destination) {
   if (destination.is_unassigned) return translate("Not assigned yet");
-  return destination.person_name ?? translate("The whole ranch");
+  return destination.person_name ?? getSharedLabel(context);
 }
 
 function createDestinationCard(context, destination) {
@@ -81,8 +86,8 @@ function createDestinationCard(context, destination) {
     "article.card",
     {},
     createCardHeader(destination.id, joinDetails(getServiceName(destination), LANGUAGE_NAMES[destination.language])),
-    createFacts([translate("Belongs to"), describeHolder(destination)]),
-    createDeliveryNotice(destination, context.store.state.ranch, hasRole(identity, "manager")),
+    createFacts([translate("Belongs to"), describeHolder(context, destination)]),
+    createDeliveryNotice(destination, context.store.state.ranch ?? {}, hasRole(identity, "manager")),
     createHint(joinDetails(...labels) || translate("No events are selected.")),
     (isOwn || hasRole(identity, "owner")) &&
       createButtonRow(
@@ -154,7 +159,8 @@ function sendTestMessage({ api, refreshData }, destination) {
   api.send("POST", ["destinations", destination.id, "test"]).then(refreshData, showError);
 }
 
-function promptForHolder({ api, refreshData, peoplePoller }, { id }) {
+function promptForHolder(context, { id }) {
+  const { api, refreshData } = context;
   const title = translate("Whose address is {id}?", { id });
 
   async function saveHolder(formData, saveOnce) {
@@ -164,11 +170,12 @@ function promptForHolder({ api, refreshData, peoplePoller }, { id }) {
 
   confirmAction(
     { title, submitLabel: translate("Save"), variant: "primary", onConfirm: saveHolder },
-    createPersonField(peoplePoller.data),
+    createPersonField(context),
   );
 }
 
-function promptForSubscription({ api, refreshData, peoplePoller }, destination) {
+function promptForSubscription(context, destination) {
+  const { api, refreshData } = context;
   const title = translate("Notify {id} when", destination);
 
   async function saveSubscription(formData, saveOnce) {
@@ -193,7 +200,7 @@ function promptForSubscription({ api, refreshData, peoplePoller }, destination) 
     { title, submitLabel: translate("Save"), variant: "primary", onConfirm: saveSubscription },
     createElement("div", {}, choices),
     createLanguageField(destination.language),
-    !destination.is_unassigned && createPersonField(peoplePoller.data, destination),
+    !destination.is_unassigned && createPersonField(context, destination),
   );
 }
 
@@ -205,13 +212,14 @@ function describePerson(person, people) {
   return joinDetails(label, ...(hasNamesake ? person.devices.flatMap(describeDevice) : []));
 }
 
-/** Only an owner has the list of `people`, and with it this field. */
-function createPersonField(people, destination) {
+/** Only an owner has the list of people, and with it this field. */
+function createPersonField(context, destination) {
+  const people = context.peoplePoller.data;
   if (!people) return null;
   const options = new Map([
     ["", ""],
     ...people.map((person) => [person.id, describePerson(person, people)]),
-    [SHARED_VALUE, translate("The whole ranch")],
+    [SHARED_VALUE, getSharedLabel(context)],
   ]);
   const selectedValue = destination ? (destination.person_id ?? SHARED_VALUE) : "";
   // An owner's list has neither the staff nor the people who have left.
@@ -280,14 +288,16 @@ function promptForDestination(context) {
   confirmAction(
     {
       title: translate("Add destination"),
-      explanation: translate("It receives every alert of this ranch."),
+      explanation: context.isCooperative
+        ? translate("It receives the releases, escapes and failed gateways of all ranches.")
+        : translate("It receives every alert of this ranch."),
       submitLabel: translate("Save"),
       variant: "primary",
       onConfirm: addDestination,
     },
     createIdField(translate("Name")),
     createUrlField(),
-    createPersonField(context.peoplePoller.data),
+    createPersonField(context),
     createLanguageField(LANGUAGE),
   );
 }
