@@ -384,8 +384,6 @@ class Node:
             (self._contact_writes.retain_contacts, contact_writes.WRITE_INTERVAL_S),
             (self._stimulus_writes.write_readings, stimulus_writes.WRITE_INTERVAL_S),
             (self._track_writes.write_positions, track_writes.WRITE_INTERVAL_S),
-            (self._track_writes.pack_due_ranches, track_writes.PACKING_INTERVAL_S),
-            (self._track_writes.erase_transferred_positions, track_writes.PACKING_INTERVAL_S),
         ]:
             self.tasks.start_periodic(function, interval_s)
         self._health.start_tasks()

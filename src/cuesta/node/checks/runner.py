@@ -25,7 +25,7 @@ class Checks:
         self.rollouts = rollouts.RolloutChecks(database.background, ranches, tasks, clock)
         self.health = RanchHealthMonitor(database.background, ranches, tasks, clock)
         self._conditions = ConditionChecks(database.background, ranches, tasks, loop_monitor, clock)
-        self._packing = packing.ReceiptPacking(database.background, ranches, tasks, clock)
+        self._packing = packing.Packing(database.background, ranches, tasks, clock)
         self._tasks = tasks
 
     def start_tasks(self) -> None:
@@ -34,3 +34,4 @@ class Checks:
         self._tasks.start_periodic(self.health.measure_health, screening.STEP_INTERVAL_S)
         self._tasks.start_periodic(self._conditions.check_conditions, screening.STEP_INTERVAL_S)
         self._tasks.start_periodic(self._packing.pack_due_ranches, packing.INTERVAL_S)
+        self._tasks.start_periodic(self._packing.erase_transferred_positions, packing.INTERVAL_S)

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field, replace
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from cuesta.domain import status
 from cuesta.domain.schedules import is_due
@@ -19,6 +19,14 @@ from cuesta.storage.plans.edit_records import EDIT_COLUMNS, Edit, decode_fence, 
 from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
+# The state of an assignment depends on no other fact. Computing and sorting all took a fifth of the time.
+_DELIVERY_FACTS = (
+    "confirmed_version", "stored_version", "unknown_version", "version_floor", "is_silent", "condition",
+    "has_lost_stored_move",
+)  # fmt: skip
+_DELIVERY_FACT_NAMES = ", ".join(_DELIVERY_FACTS)
+_NO_FACTS = CollarFacts(0, 0, 0, 0, 0, False, False, None, False, False)
+
 # This selects, for each edit, the collars that were assigned it, with the highest version that each was
 # assigned and the highest that it confirmed. OFFSET 0 keeps each lookup an index scan, whatever the
 # statistics say.
@@ -27,7 +35,7 @@ _SELECT_GROUPS = f"""
         SELECT array_agg(DISTINCT version) AS edit_versions FROM versions WHERE edit_id = e.edit_id
     ) AS all_versions, LATERAL (
         SELECT count(*), array_agg(dev_eui) FILTER (WHERE $4), assigned_version, receipt_version, cohort_id,
-            {FACT_NAMES}
+            {_DELIVERY_FACT_NAMES}
         FROM (
             SELECT dev_eui, max(assigned) AS assigned_version, max(confirmed) AS unpacked_version FROM (
                 SELECT dev_eui, versions[width_bucket(last_version, versions)] AS assigned, NULL AS confirmed
@@ -50,8 +58,11 @@ _SELECT_GROUPS = f"""
                         AND first_version <= edit_versions[cardinality(edit_versions)]
                         AND version = ANY (edit_versions) AND r.ranch_id = $1
                 ) END) AS receipt_version
-            FROM collars c LEFT JOIN contacts USING (dev_eui) WHERE c.dev_eui = a.dev_eui OFFSET 0
-        ) AS facts GROUP BY assigned_version, receipt_version, cohort_id, {FACT_NAMES}
+            FROM collars c LEFT JOIN LATERAL (  -- No contact changes the state of a confirmed version.
+                SELECT * FROM contacts
+                WHERE dev_eui = c.dev_eui AND edit_versions <> ARRAY[c.confirmed_version] OFFSET 0
+            ) AS contacts USING (dev_eui) WHERE c.dev_eui = a.dev_eui OFFSET 0
+        ) AS facts GROUP BY assigned_version, receipt_version, cohort_id, {_DELIVERY_FACT_NAMES}
     ) AS groups
 """
 _SELECT_COHORT_GROUPS = f"""
@@ -134,7 +145,7 @@ async def fetch_assignment_groups(
     plans = await fetch_collar_plans(ranch.connection, {row["cohort_id"] for row in rows})
     groups = []
     for edit_id, edit_versions, count, dev_euis, assigned, confirmed, cohort_id, *values in rows:
-        facts = CollarFacts(*values)
+        facts = _build_delivery_facts(values)
         versions = plans[cohort_id].versions
         if version := min(set(edit_versions).intersection(versions), default=0):
             state = status.get_delivery_state(facts, version, version == versions[0])
@@ -148,6 +159,10 @@ async def fetch_assignment_groups(
             )
         )
     return groups
+
+
+def _build_delivery_facts(values: Sequence[Any]) -> CollarFacts:
+    return _NO_FACTS._replace(**dict(zip(_DELIVERY_FACTS, values, strict=True)))
 
 
 async def _fetch_progress_groups(
