@@ -84,6 +84,8 @@ def record_run(monkeypatch, run, drains_contacts, has_short_path):
                     "wakeups": [(each.queue_key, each.due_at) for each in reconciler.downlinks.wakeups],
                     "groups_wakeup_at": reconciler.groups.wakeup_at,
                     "unverified": dict(reconciler.unverified_versions._report_counts),
+                    "survey": structs.astuple(reconciler.link_survey.counts),
+                    "gateways": reconciler.get_gateway_loads(collar.uplink_at),
                 }
             )
         if drains_contacts:

@@ -2,6 +2,7 @@
 
 import hmac
 from dataclasses import dataclass, field
+from functools import lru_cache
 from itertools import count
 from typing import NamedTuple
 
@@ -10,6 +11,11 @@ from cuesta.protocol.v3.signatures import SigningKey, derive_signing_key, get_pu
 
 # A restore can have lost this many rotations of a key without cutting a collar off.
 MAX_LOST_ROTATION_COUNT = 3
+
+
+@lru_cache(maxsize=256)  # Every report of protocol 3 needs it.
+def _derive_public_key_id(fleet_key: bytes, generation: int) -> int:
+    return get_public_key_id(derive_signing_key(fleet_key, generation).public_key)
 
 
 @dataclass(slots=True)
@@ -24,8 +30,7 @@ class Keyring:
         return derive_signing_key(self.fleet_key, self.signing_generation)
 
     def get_public_key_id(self, generation_offset: int = 0) -> int:
-        generation = self.signing_generation + generation_offset
-        return get_public_key_id(derive_signing_key(self.fleet_key, generation).public_key)
+        return _derive_public_key_id(self.fleet_key, self.signing_generation + generation_offset)
 
     def choose_next_generation(self) -> int:
         """A collar reports only 16 bits of its public key, which must not be 0 or an earlier key's."""

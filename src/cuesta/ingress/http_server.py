@@ -108,10 +108,10 @@ class HttpServer:
     async def _wait_for_next_batch(self) -> None:
         """Block the whole process, so that the nodes' responses are read and answered with a batch too.
 
-        All processes of an ingress wake at the same instants, so a node gets one batch.
+        The system clock gives all ingresses the same instants, so a node wakes once for all their batches.
         """
         interval_s = self._get_batch_interval()
-        batch_time = (time.monotonic() // interval_s + 1) * interval_s if interval_s else 0.0
+        batch_time = time.monotonic() + interval_s - time.time() % interval_s if interval_s else 0.0
         for _ in range(_ITERATIONS_PER_BATCH):
             await asyncio.sleep(0)
         if (now := time.monotonic()) < batch_time:

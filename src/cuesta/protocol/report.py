@@ -122,7 +122,7 @@ def decode_report(payload: bytes) -> Report:
 
 
 def peek_short_report(payload: bytes) -> tuple[int, int] | None:
-    """Return the `Containment` and `TransferState` values of a short report, or None if they need decoding.
+    """Return the `Containment` and `TransferState` values of a report without a tag, or else None.
 
     This reads only the first bytes and validates nothing, so it costs a tenth as much as `decode_report`.
     """
@@ -133,7 +133,8 @@ def peek_short_report(payload: bytes) -> tuple[int, int] | None:
         head <<= 2 + _LABEL_BITS + 1
     # The sections, the valid time and the handover state are followed by the kind in bits 32 and 31.
     kind, containment, has_large_version = head >> 31 & 3, head >> 29 & 3, head >> 28 & 1
-    if kind != _SHORT or has_large_version:
+    # Version 0 has no tag. After it, an idle transfer and no stored move are three further zero bits.
+    if has_large_version or (kind != _SHORT and (kind == _ANNOUNCEMENT or head >> 12 & 0xFFFF)):
         return None
     return containment, head >> 26 - SMALL_VERSION_BITS & 3
 
@@ -211,14 +212,14 @@ def _read_protocol_2(reader: BitReader) -> Report:
             earlier_stored = tuple(read_small_receipt(reader, is_tagged) for _ in range(reader.read(3)))
         position, offset = read_position(reader)
         telemetry = TelemetrySection(position, read_battery(reader) if kind == _FULL else None, offset)
-    status = _decode_status(
+    status = decode_status(
         status_fields, group_fields, reader.read(CAPABILITY_BITS) if kind >= _FULL else None
     )
     return Report(active, progress, stored, telemetry, status, earlier_stored)
 
 
 @lru_cache(maxsize=4096)  # A fleet reports few distinct values, and its collars share the result.
-def _decode_status(
+def decode_status(
     status_fields: int, group_fields: int | None, capability_field: int | None
 ) -> StatusSection:
     """`status_fields` has the valid-time bit and the handover state, unless `group_fields` ends with that."""

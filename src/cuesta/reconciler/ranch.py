@@ -56,6 +56,8 @@ from cuesta.reports.trackers import load_tracker, read_uplink
 from cuesta.reports.tracking import Novelty, Reading
 
 _HERD_SEARCH_LIMIT = 50  # A release gives one version to every herd of a ranch.
+# Reading a member from its enum class costs as much as a function call.
+_COPY, _EARLIER, _LATEST, _UNVERIFIED = Novelty
 
 
 class Commands(Struct, frozen=True, gc=False):
@@ -109,6 +111,7 @@ class RanchReconciler:
         if previous_settings and previous_settings.region != settings.region:
             self.groups.restrict_members(self.moved_dev_euis)
         self._encoding = settings.encoding
+        self._is_overloaded = False
         self.wrong_region_dev_euis: set[str] = set()
         self.report_wrong_region: Callable[[Uplink], None] = lambda _uplink: None
         self.contacts = UnsavedContacts()
@@ -180,8 +183,13 @@ class RanchReconciler:
         collar = self._collars.get(event.dev_eui)
         if collar is None:
             return None
-        self.downlinks.sent_events.may_be_refused = is_overloaded
+        if is_overloaded is not self._is_overloaded:
+            self._is_overloaded = self.downlinks.sent_events.may_be_refused = is_overloaded
         if isinstance(event, Uplink):
+            if now > collar.plan_time:
+                collar.plan_time = now
+            if collar.settled_record is collar.record and self._handle_routine_uplink(collar, event, now):
+                return None
             return self._handle_uplink(collar, event, now)
         is_charged = False
         if isinstance(event, DownlinkSent):
@@ -339,28 +347,25 @@ class RanchReconciler:
         )
 
     def _handle_uplink(self, collar: CollarState, uplink: Uplink, now: float) -> Commands | None:
-        if now > collar.plan_time:
-            collar.plan_time = now
-        if collar.settled_record is collar.record and self._handle_routine_uplink(collar, uplink, now):
-            return None
         reading = read_uplink(collar, uplink, now)
         self.stimulus_readings += reading.stimuli
         report, received_at = reading.report, convert_timestamp(uplink.received_at, now)
         claims = collar.list_claims(uplink, report, received_at) if report else []
         transfer = storage_loss = rejection = None
-        if reading.novelty is Novelty.COPY:
+        novelty = reading.novelty
+        if novelty is _COPY:
             collar.merge_copy(uplink)
             self._dispatcher.answers.record_copy(collar)
             if self.other_downlinks:
                 self.other_downlinks.record_copy(uplink, collar.receptions)
-        elif reading.novelty is not Novelty.EARLIER:
+        elif novelty is not _EARLIER:
             self._apply_new_uplink(collar, uplink, reading, now, has_claims=bool(claims))
             transfer = collar.reported_transfer
         if report and (transfer := report.progress.transfer if report.progress else transfer):
             delivery = self._dispatcher.backlog.by_collar.get(uplink.dev_eui)
             is_ignoring = delivery is not None and delivery.is_ignored
             storage_loss = detect_storage_loss(collar, is_ignoring, transfer, reading, received_at)
-        if reading.novelty is Novelty.UNVERIFIED:
+        if novelty is _UNVERIFIED:
             storage_loss = storage_loss or request_rollback_evidence(collar, received_at)
             rejection = collar.find_unsaved_rejection(now)
         contact = possible_return = None
@@ -372,7 +377,7 @@ class RanchReconciler:
         if claims or storage_loss or contact or possible_return or rejection or collar.key_change:
             collar.settled_record = None
             return Commands(claims, storage_loss, contact, possible_return, collar.key_change, rejection)
-        if reading.novelty is not Novelty.COPY:
+        if novelty is not _COPY:
             collar.settled_record = collar.record if collar.is_settled(reading) else None
         return None
 
@@ -390,13 +395,13 @@ class RanchReconciler:
             return False
         previous_timestamp, previous_receptions = collar.uplink_timestamp, collar.receptions
         record, received_at = collar.record, timestamp if timestamp < now else now
-        collar.contact_at = collar.last_seen_at
         collar.apply_frame(uplink, received_at)
         self._record_frame(collar, uplink, frame_gap, previous_timestamp)
         if record.assignments:
             collar.measure_late_activation(record.confirmed_version, received_at)
         has_plan = record.assignments or uplink.dev_eui in self._dispatcher.backlog.by_collar
-        if has_plan or collar.is_protocol_3 or collar.capabilities.groups:
+        capabilities = collar.announced_capabilities
+        if has_plan or collar.is_protocol_3 or (capabilities and capabilities.groups):
             self._answer_report(collar, uplink, now, previous_timestamp, previous_receptions)
         if has_plan:
             self._add_contact(collar, previous_seen_at)
@@ -421,8 +426,10 @@ class RanchReconciler:
     ) -> None:
         """Call once it is decided whether a downlink answers the new `uplink`."""
         queue = self.downlinks.queues.get(uplink.dev_eui)
-        last = queue.downlinks[-1] if queue and queue.downlinks else None
-        has_item = (last and last.state in UNWRITTEN_STATES) or (queue and queue.may_hold_item)
+        last = has_item = None
+        if queue:
+            last = queue.downlinks[-1] if queue.downlinks else None
+            has_item = (last and last.state in UNWRITTEN_STATES) or queue.may_hold_item
         collar.tracker.order.queue_address = uplink.queue_address if has_item else ""
         if self.other_downlinks:
             missed_count = frame_gap - 1 if frame_gap else uplink.frame_counter
@@ -439,7 +446,7 @@ class RanchReconciler:
         report, frame_gap, is_contact = (
             reading.credible_report,
             reading.frame_gap,
-            reading.novelty is Novelty.LATEST,
+            reading.novelty is _LATEST,
         )
         collar.apply_uplink(uplink, reading, convert_timestamp(uplink.received_at, now))
         if uplink.frequency_hz not in self._uplink_range_hz and uplink.frequency_hz:
@@ -480,7 +487,7 @@ class RanchReconciler:
         previous_timestamp: float,
         previous_receptions: tuple[Reception, ...],
     ) -> None:
-        has_groups = collar.capabilities.groups
+        has_groups = (capabilities := collar.announced_capabilities) and capabilities.groups
         setup = self.groups.apply_report(collar, uplink.queue_address, now) if has_groups else None
         delivery = self._dispatcher.update_delivery(collar, previous_timestamp)
         if challenge := build_liveness_challenge(collar, now):

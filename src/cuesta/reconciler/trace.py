@@ -12,6 +12,7 @@ from cuesta.reconciler.transfers.delivery import Delivery
 # These are the fields of TracedUplink, with an index for the gateway. As objects they would take six times
 # the memory.
 _UPLINK_RECORD = struct.Struct("<dIB?IIff")
+_EARLIER_RECORD_BYTES = (HISTORY_LENGTH - 1) * _UPLINK_RECORD.size
 _REASONS_BY_STATE = {
     DownlinkState.SENT: WaitingReason.AWAITING_REPORT,
     DownlinkState.REFUSED: WaitingReason.SERVER_UNAVAILABLE,
@@ -58,20 +59,22 @@ class UplinkLog:
         self._gateway_indices: dict[str, int] = {}
 
     def record_uplink(self, collar: CollarState) -> None:
-        signal = (0, 0.0, 0.0)
-        if collar.receptions:
-            best = collar.receptions[0]
-            indices = self._gateway_indices
-            signal = indices.setdefault(best.gateway_id, len(indices)), best.rssi_dbm, best.snr_db
+        gateway_index, rssi_dbm, snr_db = 0, 0.0, 0.0
+        if receptions := collar.receptions:
+            best, indices = receptions[0], self._gateway_indices
+            gateway_index = indices.setdefault(best.gateway_id, len(indices))
+            rssi_dbm, snr_db = best.rssi_dbm, best.snr_db
         record = _UPLINK_RECORD.pack(
             collar.uplink_at,
             collar.frame_counter,
             collar.spreading_factor,
             collar.is_webhook_late,
-            len(collar.receptions),
-            *signal,
+            len(receptions),
+            gateway_index,
+            rssi_dbm,
+            snr_db,
         )
-        collar.uplink_records = (record + collar.uplink_records)[: HISTORY_LENGTH * _UPLINK_RECORD.size]
+        collar.uplink_records = record + collar.uplink_records[:_EARLIER_RECORD_BYTES]
 
     def list_uplinks(self, collar: CollarState) -> list[TracedUplink]:
         gateway_ids = list(self._gateway_indices)

@@ -8,6 +8,7 @@ from cuesta.protocol.fragment import Transfer
 from cuesta.reports.tracking import ObservedCollar
 
 _NONCE_COUNT = 2**24
+MIN_NONCE_VERSION = MAX_VERSION - _NONCE_COUNT + 1
 
 
 def build_nonce_transfer(seed: str) -> Transfer:
@@ -22,7 +23,10 @@ def build_liveness_transfer(collar: ObservedCollar) -> Transfer:
 
 
 def has_proven_liveness(collar: ObservedCollar) -> bool:
-    return collar.reported_transfer == build_liveness_transfer(collar)
+    transfer = collar.reported_transfer
+    return bool(transfer and transfer.version >= MIN_NONCE_VERSION) and transfer == build_liveness_transfer(
+        collar
+    )
 
 
 def may_precede_restore(collar: ObservedCollar, now: float) -> bool:

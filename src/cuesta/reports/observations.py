@@ -72,11 +72,6 @@ class Observation(Struct, gc=False):
             self.discarded_position = None
             self.fault_score -= 1
 
-    def apply_routine_fix(self, position: Point, seen_at: float, sent_at: float, reported_at: float) -> None:
-        """Apply a report that repeats both versions."""
-        self.version_reported_at = self.stored_reported_at = reported_at
-        self.position, self.position_at, self.position_sent_at = position, seen_at, sent_at
-
     def apply_report(self, report: Report, is_plausible: bool, reported_at: float) -> None:
         """The containment of a report that is not `is_plausible` was computed from a wrong fix."""
         if report.telemetry and report.telemetry.battery_percent is not None:

@@ -8,6 +8,7 @@ from cuesta.reports.tracking import ObservedCollar
 
 # Distances are in grid units, of at most 1.1 m each.
 _MAX_FIX_DISTANCE = 450_000  # 4.5 degrees, which is beyond the range of any gateway.
+_NULL_FIX = (0.0, 0.0)
 _NULL_FIX_RADIUS = 1000  # A receiver without a solution can report 0,0, where there is no land.
 
 
@@ -25,9 +26,10 @@ def find_routine_position(
     """Return the position of a report with the confirmed version, if it is near the previous one."""
     if offset and (fence := collar.record.confirmed_fence) and fence.rings:
         position = add_points(fence.rings[0][0], offset)
-    previous = collar.observation.position
-    is_near = position and previous and math.dist(position, previous) < _MAX_FIX_DISTANCE
-    return position if position and is_near and math.hypot(*position) >= _NULL_FIX_RADIUS else None
+    if position and (previous := collar.observation.position):
+        is_near = math.dist(position, previous) < _MAX_FIX_DISTANCE
+        return position if is_near and math.dist(position, _NULL_FIX) >= _NULL_FIX_RADIUS else None
+    return None
 
 
 def is_plausible_fix(collar: ObservedCollar, position: Point, active: ActiveSection | None) -> bool:
@@ -35,7 +37,7 @@ def is_plausible_fix(collar: ObservedCollar, position: Point, active: ActiveSect
 
     Unless the collar enforces a known fence, all of those can be far away, so two fixes that agree suffice.
     """
-    if math.hypot(*position) < _NULL_FIX_RADIUS:
+    if math.dist(position, _NULL_FIX) < _NULL_FIX_RADIUS:
         return False
     previous, discarded = collar.observation.position, collar.observation.discarded_position
     if previous and math.dist(position, previous) < _MAX_FIX_DISTANCE:

@@ -8,6 +8,7 @@ from cuesta.lorawan.events import Uplink
 from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.fence import Point
 from cuesta.protocol.fragment import PORT
+from cuesta.protocol.idle_reports import decode_idle_report
 from cuesta.protocol.records import Arrival, ContainmentReport, ReceiptClaim
 from cuesta.protocol.report import ActiveSection, Receipt, Report, decode_report
 from cuesta.protocol.tags import ReceiptKind
@@ -21,8 +22,10 @@ _decode_report = lru_cache(maxsize=256)(decode_report)
 
 
 def read_report(uplink: Uplink) -> Report | None:
+    if uplink.port != PORT:
+        return None
     try:
-        return _decode_report(uplink.payload) if uplink.port == PORT else None
+        return decode_idle_report(uplink.payload) or _decode_report(uplink.payload)
     except DecodeError:
         return None
 

@@ -8,7 +8,7 @@ from msgspec import Struct, field
 from cuesta.domain.collar_keys import Keyring
 from cuesta.lorawan.events import Uplink
 from cuesta.protocol.capabilities import Capabilities
-from cuesta.protocol.fence import Fence
+from cuesta.protocol.fence import Fence, Point
 from cuesta.protocol.fragment import Transfer
 from cuesta.protocol.records import CollarRecord, ContainmentReport, KeyChange
 from cuesta.protocol.report import ActiveSection, Receipt, Report, StatusSection
@@ -118,6 +118,14 @@ class ObservedCollar(Struct, gc=False):
         min_seen_at = self.last_seen_at + _MIN_CONTACT_INTERVAL_S
         self.last_seen_at = received_at if received_at > min_seen_at else min_seen_at
         return self.last_seen_at
+
+    def apply_routine_fix(self, position: Point, timestamp: float, sent_at: float, now: float) -> None:
+        """Apply a prompt report that repeats both versions."""
+        observation, received_at = self.observation, timestamp if timestamp < now else now
+        observation.delay_s = now - received_at
+        observation.version_reported_at = observation.stored_reported_at = received_at
+        observation.position, observation.position_sent_at = position, sent_at
+        observation.position_at = self.contact_at = self.advance_time(received_at)
 
     def find_fence(self, version: int) -> Fence | None:
         if version == self.record.confirmed_version:

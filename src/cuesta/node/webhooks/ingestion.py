@@ -55,11 +55,11 @@ class Ingestion:
         self._loop_monitor.detect_pause(started_at)
         ranch = self._ranches.activate(ranch_id)
         ranch.record_webhook(started_at)
-        if ranch.load_task and not (ranch.is_stale or ranch.has_collar(event.dev_eui)):
+        if ranch.is_stale:
+            return self._catch_up_and_apply(ranch, event, source, started_at)
+        if ranch.load_task and not ranch.has_collar(event.dev_eui):
             return self._finish_load_and_apply(ranch, event, source, started_at)
-        return (self._catch_up_and_apply if ranch.is_stale else self._apply_event)(
-            ranch, event, source, started_at
-        )
+        return self._apply_event(ranch, event, source, started_at)
 
     async def _catch_up_and_apply(
         self, ranch: LoadedRanch, event: NetworkEvent, source: str, started_at: float

@@ -1,7 +1,8 @@
 """Authenticates a brief report in a fifth of the time of `authenticate_report`, which defines the result."""
 
 import hmac
-from typing import NamedTuple
+
+from msgspec import Struct
 
 from cuesta.protocol.encoding import encode_point
 from cuesta.protocol.fence import Point
@@ -11,9 +12,10 @@ from cuesta.protocol.v3.report import WIDE_BRIEF_BYTES, Format
 from cuesta.protocol.v3.report_codec import complete_counter, complete_position
 
 _BRIEF_BYTES = 11
+_CONTAINED, _WIDE_BRIEF = int(Containment.CONTAINED), int(Format.WIDE_BRIEF)
 
 
-class BriefReport(NamedTuple):
+class BriefReport(Struct, frozen=True, gc=False):
     counter: int
     status_digest: int
     containment: int
@@ -29,9 +31,9 @@ def authenticate_brief_report(
     bits = int.from_bytes(content)
     position = offset = None
     if len(payload) == _BRIEF_BYTES and bits >> 55:
-        head, containment = bits >> 24, int(Containment.CONTAINED)
+        head, containment = bits >> 24, _CONTAINED
         offset = (bits >> 12 & 0xFFF) - MAX_OFFSET_UNITS, (bits & 0xFFF) - MAX_OFFSET_UNITS
-    elif len(payload) == WIDE_BRIEF_BYTES and bits >> 65 == Format.WIDE_BRIEF and nearby_point:
+    elif len(payload) == WIDE_BRIEF_BYTES and bits >> 65 == _WIDE_BRIEF and nearby_point:
         head, containment = bits >> 34, bits >> 32 & 3
         position = complete_position(bits >> 16 & 0xFFFF, bits & 0xFFFF, nearby_point)
         content += encode_point(position)

@@ -178,7 +178,7 @@ class GatewayTable(dict[str, Gateway]):
             gateway.set_settings(self.get_settings(gateway_id))
 
 
-class GatewayLink(Struct):
+class GatewayLink(Struct, gc=False):
     """What one gateway does for one ranch."""
 
     gateway: Gateway

@@ -11,6 +11,7 @@ from cuesta.protocol.fragment import NO_HINT, Fragment, Transfer, TransferPlan, 
 from cuesta.protocol.records import CollarRecord, StorageLoss
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reports.liveness import (
+    MIN_NONCE_VERSION,
     build_liveness_transfer,
     build_nonce_transfer,
     has_proven_liveness,
@@ -37,6 +38,8 @@ def detect_storage_loss(
     collar: CollarState, is_ignoring: bool, transfer: Transfer, reading: Reading, received_at: float
 ) -> StorageLoss | None:
     """`transfer` is from the uplink of `reading`, or from an earlier frame of the same sequence."""
+    if transfer.version < MIN_NONCE_VERSION:
+        return None
     record, report, is_proven = collar.record, reading.report, True
     if get_counter_order(collar):  # Anyone can compute the nonce, so only the latest authentic report proves.
         report, is_proven = reading.credible_report, reading.novelty is Novelty.LATEST
@@ -76,9 +79,11 @@ def request_rollback_evidence(collar: CollarState, received_at: float) -> Storag
 
 def build_liveness_challenge(collar: CollarState, now: float) -> bytes | None:
     """Return the payload of a challenge if the latest report would end an escape or make a herd ready."""
+    record = collar.record
+    if not (record.is_escaped or record.order_lost_at):
+        return None
     if collar.may_have_lost_storage():
         return None  # Its answer would replace that to the storage challenge, before any active section.
-    record = collar.record
     may_have_returned = record.is_escaped and collar.tracker.needs_return_challenge(collar)
     if not (may_have_returned or may_precede_restore(collar, now)) or has_proven_liveness(collar):
         return None

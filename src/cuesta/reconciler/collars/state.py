@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from copy import copy
+from functools import lru_cache
 from operator import attrgetter
 
 from msgspec import structs
@@ -24,6 +25,7 @@ from cuesta.protocol.reporter import FULL_REPORT_INTERVAL_S
 from cuesta.protocol.tags import ReceiptKind
 from cuesta.protocol.v3.commands import MAX_COMMAND_COUNTER
 from cuesta.protocol.v3.report import REPORT_PORT
+from cuesta.reports.authenticated.order import CounterOrder
 from cuesta.reports.authenticated.tracker import is_overdue
 from cuesta.reports.observations import Observation
 from cuesta.reports.reading import build_claims, is_repeated, list_receipts
@@ -31,6 +33,8 @@ from cuesta.reports.trackers import encode_order, get_authenticated_tracker, get
 from cuesta.reports.tracking import Novelty, ObservedCollar, Reading
 
 _NO_COUNTERS = range(0)
+_RECEIVING = TransferState.RECEIVING  # Reading a member from its enum class costs as much as a function call.
+_encode_capabilities = lru_cache(maxsize=64)(Capabilities.to_int)
 # A protocol 2 collar announces its capabilities three times in this duration of idle reports.
 _ROLLBACK_DURATION_S = 3 * FULL_REPORT_INTERVAL_S
 _MAX_REPORT_INTERVAL_S = 300.0
@@ -218,7 +222,10 @@ class CollarState(ObservedCollar, gc=False):
         self.frame_counter = uplink.frame_counter
         self.uplink_at = received_at
         self.uplink_timestamp = uplink.received_at
-        self.receptions = _sort_receptions(self._normalize_receptions(uplink))
+        is_low_power = uplink.frame_counter in self.low_power_counters
+        self.receptions = _sort_receptions(
+            self._normalize_receptions(uplink) if is_low_power else uplink.receptions
+        )
         self.frequency_hz = uplink.frequency_hz
         self.spreading_factor = uplink.spreading_factor
         self.bandwidth_hz = uplink.bandwidth_hz
@@ -388,41 +395,45 @@ class CollarState(ObservedCollar, gc=False):
         return None
 
     def build_contact(self, condition: Condition | None = None, missing_count: int = 0) -> Contact:
-        observation, progress = self.observation, self.progress
-        transfer = progress.transfer if progress.state is TransferState.RECEIVING else None
+        record, observation, order = self.record, self.observation, self.tracker.order
+        progress, stored, status = self.progress, self.stored, self.status
+        transfer = progress.transfer if progress.state is _RECEIVING else None
         reception = self.contact_reception
         if self.contact_at == self.last_seen_at:
             reception = self.receptions[0] if self.receptions else None
         if self.invalid_receipt and self._is_reported(self.invalid_receipt):
             condition = Condition.KEY_MISMATCH
-        elif condition is None and observation.has_faulty_receiver:
+        elif condition is None and observation.fault_score and observation.has_faulty_receiver:
             condition = Condition.IMPLAUSIBLE_POSITION
-        capabilities = self.announced_capabilities.to_int() if self.announced_capabilities else None
+        capabilities = (
+            _encode_capabilities(self.announced_capabilities) if self.announced_capabilities else None
+        )
+        # With this many keyword arguments, the call would take ten times as long.
         return Contact(
-            dev_eui=self.record.dev_eui,
-            seen_at=self.contact_at,
-            position=None if self.record.is_retired and not self.record.is_stolen else observation.position,
-            position_at=observation.position_at,
+            record.dev_eui,
+            self.contact_at,
+            None if record.is_retired and not record.is_stolen else observation.position,
+            observation.battery_percent,
+            observation.containment,
+            observation.version,
+            stored.version if stored else None,
+            reception.gateway_id if reception else None,
+            transfer.fragment_count if transfer else missing_count,
+            Condition.MALFORMED_REPORT if self.is_malformed else condition,
+            observation.position_at,
+            encode_order(order),
+            0 if self.is_protocol_1 else capabilities,
+            status.has_valid_time if status else None,
+            observation.handover if status else None,
+            self.late_activation_s,
+            observation.version_reported_at,
+            observation.unsaved_reports,
+            order.possible_returns,
+            uplink_fingerprint=order.latest_fingerprint,
+            stored_reported_at=observation.stored_reported_at if stored else None,
             position_sent_at=observation.position_sent_at,
-            battery_percent=observation.battery_percent,
-            containment=observation.containment,
-            reported_version=observation.version,
-            reported_at=observation.version_reported_at,
-            containment_reports=observation.unsaved_reports,
-            inside_reports=self.tracker.order.possible_returns,
-            reported_stored_version=self.stored.version if self.stored else None,
-            stored_reported_at=observation.stored_reported_at if self.stored else None,
-            gateway_id=reception.gateway_id if reception else None,
-            fragment_count=transfer.fragment_count if transfer else missing_count,
-            condition=Condition.MALFORMED_REPORT if self.is_malformed else condition,
-            uplink_order=encode_order(self.tracker.order),
-            uplink_fingerprint=self.tracker.order.latest_fingerprint,
-            capabilities=0 if self.is_protocol_1 else capabilities,
-            has_valid_time=self.status.has_valid_time if self.status else None,
-            handover=observation.handover if self.status else None,
-            late_activation_s=self.late_activation_s,
-            report_number=self.tracker.order.report_number,
-            details=observation.details if get_counter_order(self) else None,
+            report_number=order.report_number,
+            details=observation.details if type(order) is CounterOrder else None,
         )
 
 

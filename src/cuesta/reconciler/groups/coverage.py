@@ -23,6 +23,7 @@ MIN_COVERED_SUCCESS = 0.5  # A gateway covers a collar if its frames arrive with
 # A faster data rate must leave the weakest member this margin, for fading and for the herd's next paddocks.
 MIN_MARGIN_DB = 12.0
 
+_FORWARDED = PathRank.FORWARDED
 _MIN_COVERED_FRACTION = 0.95
 _MAX_TIMESTAMP_ERROR_S = 5.0
 _UNHEARD_DEFICIT_DB = 6.0  # A gateway that missed an uplink gets a weaker signal from it than from its peers.
@@ -84,9 +85,9 @@ class GroupLinks:
     def find_window(self, group: Group) -> Window | None:
         """Return None if the settings have changed, and no longer allow the group's channel."""
         for window in self._windows:
-            if (window.frequency_hz, window.data_rate.spreading_factor) == (
-                group.frequency_hz,
-                group.spreading_factor,
+            if (
+                window.data_rate.spreading_factor == group.spreading_factor
+                and window.frequency_hz == group.frequency_hz
             ):
                 return window
         return None
@@ -110,10 +111,10 @@ class GroupLinks:
     def is_covered(self, collar: CollarState, now: float, group: Group | None = None) -> bool:
         """Return whether a gateway that heard `collar` covers it, in `group` or else at the slowest rate."""
         window = self._get_window(group)
-        return any(
-            self._is_usable(reception, now) and window.predict_success(reception) >= MIN_COVERED_SUCCESS
-            for reception in collar.receptions
-        )
+        for reception in collar.receptions:
+            if self._is_usable(reception, now) and window.predict_success(reception) >= MIN_COVERED_SUCCESS:
+                return True
+        return False
 
     def build_coverage(
         self, collars: Sequence[CollarState], now: float, group: Group | None = None
@@ -150,7 +151,7 @@ class GroupLinks:
 
     def _is_usable(self, reception: Reception, now: float) -> bool:
         support = self.gateways[reception.gateway_id].group_frames
-        return reception.rank > PathRank.FORWARDED and support.is_available(now)
+        return reception.rank > _FORWARDED and support.is_available(now)
 
 
 class Coverage:

@@ -25,6 +25,7 @@ _PREFERRED_MARGIN_DB = 10.0  # This is the default of ChirpStack's `gateway_pref
 _RX2_ENQUEUE_OFFSET_S = -0.25
 MAX_RX2_WEBHOOK_AGE_S = 0.9
 _MIN_RX2_GAIN = 0.05  # RX2 must raise the chance of success by this much.
+_NEVER = PathRank.NEVER  # Reading a member from its enum class costs as much as a function call.
 _INTERFERED_SUCCESS_FACTOR = 0.3  # Two downlinks on one channel can destroy each other.
 
 
@@ -51,7 +52,7 @@ def list_possible_senders(receptions: Sequence[Reception]) -> list[Reception]:
 
     No webhook shows that ChirpStack skips another tenant's private gateway, for example.
     """
-    return [reception for reception in receptions if reception.rank is not PathRank.NEVER]
+    return [reception for reception in receptions if reception.rank is not _NEVER]
 
 
 def compute_min_sender_snr_db(uplink: Uplink, gateways: RanchGateways, is_release: bool) -> float:
@@ -115,8 +116,9 @@ class Router:
         is_release: bool = False,
     ) -> list[Route]:
         """List the routes that a downlink may take; none if it would be refused or could break a limit."""
-        gateways = (self._table[reception.gateway_id] for reception in candidates)
-        if not self._is_enforced and any(each.get_free_frame_count(now) < 1 for each in gateways):
+        if not self._is_enforced and any(
+            self._table[each.gateway_id].get_free_frame_count(now) < 1 for each in candidates
+        ):
             return []
         routes = self._list_routes(candidates, windows, payload_bytes, now, is_release)
         if not (routes and self._rx1_delay_s and may_delay):

@@ -19,7 +19,7 @@ _MAX_OBSERVED_COLLARS = 1500  # Listing them blocks the event loop for about 3 m
 _MAX_OBSERVATION_AGE_S = 1800.0
 
 
-class LinkCounts(Struct):
+class LinkCounts(Struct, gc=False):
     heard_count: float = 0.0
     lost_count: float = 0.0
     burst_count: float = 0.0
@@ -73,6 +73,8 @@ class LinkSurvey:
         strongest = collar.receptions[0]
         if link is None:
             self.frequencies_hz.add(collar.frequency_hz)
+        elif frame_gap == 1 and not link.loss_run and link.gateway_id == strongest.gateway_id:
+            self._count_heard_frame(link, strongest.signal_dbm)
         elif 0 < frame_gap <= MAX_LOSS_RUN - link.loss_run:
             reception = _find_reception(collar, link.gateway_id)
             if lost_count := frame_gap - (reception is not None):

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from math import inf
+from operator import attrgetter
 
 from cuesta.delivery_states import WaitingReason
 from cuesta.domain.timestamps import MAX_WEBHOOK_LATENCY_S
@@ -31,6 +32,7 @@ _MIN_IDLE_WINDOW = 3
 _IDLE_WINDOW_PER_GATEWAY = 0.5
 
 _MAX_OWNER_OVERLAP_S = 60.0  # This includes a failover of the database.
+_get_gateway_id = attrgetter("gateway_id")
 
 
 class Dispatcher:
@@ -52,20 +54,24 @@ class Dispatcher:
 
     def record_uplink(self, collar: CollarState, uplink: Uplink, frame_gap: int, elapsed_s: float) -> None:
         """Record the new uplink that `collar` reflects, `frame_gap` frames after the previous one."""
+        uplink_at = collar.uplink_at
         if self._first_uplink_at == inf:
-            self._first_uplink_at = collar.uplink_at
+            self._first_uplink_at = uplink_at
         # A former owner can have answered a missed uplink, or a copy of the first one, with an unloaded edit.
         if (
-            collar.uplink_at < self._first_uplink_at + _MAX_OWNER_OVERLAP_S
+            uplink_at < self._first_uplink_at + _MAX_OWNER_OVERLAP_S
             and collar.record.last_seen_at
             and (frame_gap != 1 or not collar.uplink_interval_s)
             and not self._settings.profile.can_delete_items
         ):
             self._tracker.inherit_queue(uplink.dev_eui, address="")
         collar.uplink_interval_s = elapsed_s / (frame_gap or 1)
-        _detect_late_webhook(collar)
+        if uplink_at != collar.uplink_timestamp or collar.timestamp_age_s:
+            _detect_late_webhook(collar)
+        else:
+            collar.is_webhook_late = False
         self.gateways.record_receptions(collar.receptions, frame_gap, collar.last_seen_at)
-        self._tracker.expire_downlinks(collar.uplink_at)
+        self._tracker.expire_downlinks(uplink_at)
         if queue := self._tracker.queues.get(uplink.dev_eui):
             if queue.advance_items:
                 self.answers.settle_advance_items(queue, collar, uplink, frame_gap)
@@ -178,7 +184,7 @@ class Dispatcher:
         limit = windows[0].payload_limit
         if profile.can_delete_items and not self._tracker.get_queue(collar.record.dev_eui).is_displaced:
             return limit
-        frame_limit = max(window.payload_limit for window in windows) if profile.selects_window else limit
+        frame_limit = max(limit, windows[-1].payload_limit) if profile.selects_window else limit
         return min(limit, max(frame_limit - MAX_MAC_COMMAND_BYTES, MIN_PAYLOAD_LIMIT_BYTES))
 
     def _prepare_answer(
@@ -187,7 +193,7 @@ class Dispatcher:
         settings = self._settings
         windows = list_windows(settings, uplink.frequency_hz, uplink.spreading_factor, uplink.bandwidth_hz)
         candidates = list_candidates(settings, receptions, uplink.spreading_factor)
-        gateways = [self.gateways.table[each.gateway_id] for each in candidates]
+        gateways = list(map(self.gateways.table.__getitem__, map(_get_gateway_id, candidates)))
         return Answer(collar, uplink, arrived_at, windows, candidates, gateways)
 
     def offer_fragment(

@@ -148,9 +148,10 @@ class AuthenticatedTracker(Struct, gc=False):
         order.report_number = number = order.enforcement_number + report.counter - counter
         advance_enforcement(order, number, collar.active, order.escape_count, timestamp, now)
         order.nearby_point = position
-        seen_at = collar.advance_time(timestamp if timestamp < now else now)
-        reported_at = collar.observation.estimate_earliest_time(timestamp, now, not order.active_version)
-        collar.observation.apply_routine_fix(position, seen_at, order.enforced_at, reported_at)
+        observation = collar.observation
+        reported_at = observation.estimate_earliest_time(timestamp, now, not order.active_version)
+        collar.apply_routine_fix(position, timestamp, order.enforced_at, now)
+        observation.version_reported_at = observation.stored_reported_at = reported_at
         return self._record_frame(uplink)
 
     def record_state_request(self) -> None:

@@ -73,7 +73,7 @@ class LegacyTracker(Struct, gc=False):
         )
 
     def accept_routine_uplink(self, collar: ObservedCollar, uplink: Uplink, now: float) -> int:
-        order, counter, timestamp = self.order, uplink.frame_counter, uplink.received_at
+        order, counter = self.order, uplink.frame_counter
         if not (
             counter == order.frame_counter + 1 == self.consecutive_counters.stop
             and (now < order.next_return_at or not collar.record.confirmed_version)
@@ -84,17 +84,11 @@ class LegacyTracker(Struct, gc=False):
             and (position := find_routine_position(collar, telemetry.position, telemetry.offset))
         ):
             return 0
-        order.accept_uplink(uplink, now)
-        order.reported_at = reported_at = order.choose_next_time(timestamp, now)
-        order.clock_offset_s = reported_at - timestamp
         self.consecutive_counters = range(self.consecutive_counters.start, counter + 1)
-        collar.status, observation = report.status, collar.observation
+        collar.status = report.status
         if telemetry.battery_percent is not None:
-            observation.battery_percent = telemetry.battery_percent
-        seen_at = collar.advance_time(timestamp if timestamp < now else now)
-        observation.apply_routine_fix(
-            position, seen_at, reported_at, observation.estimate_earliest_time(timestamp, now)
-        )
+            collar.observation.battery_percent = telemetry.battery_percent
+        collar.apply_routine_fix(position, uplink.received_at, order.accept_next_uplink(uplink, now), now)
         return 1
 
     def needs_return_challenge(self, collar: ObservedCollar) -> bool:

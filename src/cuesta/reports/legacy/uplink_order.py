@@ -18,7 +18,7 @@ from cuesta.reports.reading import FINGERPRINT_BYTES, compute_fingerprint
 
 RESTART_UPLINK_COUNT = 3
 _ENDED_SESSION_COUNT = 16
-_FINGERPRINT_COUNT = 16
+_EARLIER_FINGERPRINT_BYTES = 15 * FINGERPRINT_BYTES
 _MIN_TIME_INCREMENT_S = 0.001
 _MIN_UPLINK_INTERVAL_S = 10.0
 _DEFAULT_LOST_DURATION_S = 86400.0
@@ -173,8 +173,23 @@ class UplinkOrder(Struct, gc=False, array_like=True):
         self.max_frame_counter = counter if is_unseen else max_counter
         if uplink.received_at > self.max_timestamp:
             self.max_timestamp = uplink.received_at
-        self.fingerprints = (fingerprint + self.fingerprints)[: _FINGERPRINT_COUNT * FINGERPRINT_BYTES]
+        self.fingerprints = fingerprint + self.fingerprints[:_EARLIER_FINGERPRINT_BYTES]
         return frame_gap
+
+    def accept_next_uplink(self, uplink: Uplink, now: float) -> float:
+        """Accept the prompt successor of the latest uplink of a settled collar, and return its time.
+
+        The result is that of `accept_uplink` and `choose_next_time`.
+        """
+        self.frame_counter = self.max_frame_counter = counter = uplink.frame_counter
+        self.candidate = None
+        if (timestamp := uplink.received_at) > self.max_timestamp:
+            self.max_timestamp = timestamp
+        fingerprint = crc32(uplink.payload, self.session ^ counter).to_bytes(FINGERPRINT_BYTES)
+        self.fingerprints = fingerprint + self.fingerprints[:_EARLIER_FINGERPRINT_BYTES]
+        time = timestamp if self.reported_at < timestamp <= now else self.choose_next_time(timestamp, now)
+        self.reported_at, self.clock_offset_s = time, time - timestamp
+        return time
 
     def _get_ended_counter(self, session: int) -> int:
         """Return the highest counter of an earlier `session`, or -1 if that session is unknown."""

@@ -12,6 +12,7 @@ from typing import Literal
 from cuesta.lorawan.events import NetworkEvent, Uplink
 from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.fragment import PORT
+from cuesta.protocol.idle_reports import decode_idle_report
 from cuesta.protocol.report import Containment, Receipt, decode_report, peek_short_report
 from cuesta.protocol.v3 import report_codec
 from cuesta.protocol.v3.report import REPORT_PORT, Format
@@ -49,7 +50,7 @@ def _compute_fingerprint(collar_hash: int) -> int:
 def _inspect_report(payload: bytes) -> tuple[int, int, ReportedReceipts]:
     """Return the report's containment, its transfer state, and its receipts if any has a tag."""
     try:
-        report = decode_report(payload)
+        report = decode_idle_report(payload) or decode_report(payload)
     except DecodeError:
         return 0, 0, ()
     active, stored, progress = report.active, report.stored, report.progress
