@@ -3,7 +3,8 @@
 Steps: on that release, move a herd to A, B and C, and undo the last move. One animal escapes. Export a proof,
 and write a backup. Then start this release on the same data, or restore the backup into an empty database.
 Expected: the same edits and events, valid proofs, no second escape event, a warning for a move between
-separate paddocks, and a herd's Undo that returns to A.
+separate paddocks, a herd's Undo that returns to A, grazing records of A and B, and a warning for a neighbour
+who draws on B.
 """
 
 import subprocess
@@ -31,6 +32,11 @@ def list_records(ranch):
     return [select_fields(edit, "id version geometry") for edit in edits] + [
         select_fields(event, "type dev_eui") for event in events
     ]
+
+
+def list_neighbour_warnings(cluster, geometry):
+    review = Ranch(cluster).call_api("POST", "/edits?dry_run=true", {"herd_id": "cows", "geometry": geometry})
+    return [warning["code"] for warning in review["warnings"]]
 
 
 def move_animals(ranch, paddock_index):
@@ -71,6 +77,12 @@ def test_data_of_each_release(release, uses_backup):
             cluster.start_cluster()
         records = list_records(ranch)
         assert [record for record in expected_records if record not in records] == []
+        grazing = ranch.call_api("GET", "/grazing-records")["items"]
+        assert [(each["animal_count"], each["ended_at"] is None) for each in grazing] == [
+            (2, False),
+            (2, True),
+        ]
+        assert list_neighbour_warnings(cluster, build_paddock(1)).count("overlaps_other_ranch") == 1
         run_release_command(EXECUTABLE, ranch, "proof", "export", "current.json", "--edit", edit["id"])
         public_key = run_release_command(EXECUTABLE, ranch, "proof", "key").strip()
         for name in ("previous.json", "current.json"):
