@@ -28,6 +28,7 @@ from cuesta.geometry.geojson import format_fence, measure_area_ha
 from cuesta.node.commits.track_writes import WRITE_INTERVAL_S
 from cuesta.schema.collars import CollarTransfer
 from cuesta.storage.connection.database import Database
+from cuesta.storage.maintenance.keys import verify_fleet_key
 from cuesta.storage.maintenance.upgrade import migrate
 from cuesta.storage.operations.editing import Target, save_edit
 from cuesta.storage.ranches.features import FeatureRecord, change_features, write_features
@@ -46,12 +47,12 @@ SAMPLE_COUNT = 30
 
 
 def generate_hour(dev_euis, hour):
-    """Return an hour's positions, in time order."""
+    """Return the positions that are written in an hour, in time order. The first are of the hour before."""
     random = np.random.default_rng(hour)
     shape = len(dev_euis), REPORTS_PER_HOUR
     positions = np.zeros(shape, decode_entries(b"").dtype)
     positions["dev_eui"] = dev_euis[:, None]
-    positions["time"] = hour * HOUR_S + random.integers(0, 270, (len(dev_euis), 1))
+    positions["time"] = hour * HOUR_S - WRITE_INTERVAL_S + random.integers(0, 270, (len(dev_euis), 1))
     positions["time"] += 300 * np.arange(REPORTS_PER_HOUR) + random.integers(0, 31, shape)
     for name, center in ("longitude", 17_260_000), ("latitude", -4_350_000):
         starts = center + random.integers(-3000, 3000, (len(dev_euis), 1))
@@ -145,7 +146,7 @@ async def time_reads(client, fleet, end, day_count):
                 start = end - timedelta(days=age)
                 with measure_time(f"{ranch_id}: {name} day's track"):
                     track = await ranch.get_track(dev_eui, start, start + timedelta(days=1, seconds=-1))
-                assert len(track.items) == 24 * REPORTS_PER_HOUR
+                assert abs(len(track.items) - 24 * REPORTS_PER_HOUR) <= 1
         for _ in range(5):
             with measure_time(f"{ranch_id}: whole track"):
                 await ranch.get_track(dev_eui, end - timedelta(days=day_count))
@@ -183,6 +184,8 @@ async def main(collar_count=100_000, day_count=30):
             Database(cluster.database.url) as database,
         ):
             await migrate(database)
+            async with database.write() as connection:  # The nodes would check the key against the receipts.
+                await verify_fleet_key(connection, bytes.fromhex(cluster.secrets.fleet_key))
             fleet = await create_fleet(database, collar_count, now)
             await store_positions(database, fleet, hours)
             async with database.write(timeout_s=None) as connection:
