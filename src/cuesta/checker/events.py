@@ -291,6 +291,62 @@ class RadioLog(_RanchEvent, frozen=True):
     fragments: list[ReceivedFragment]
 
 
+class Counts(NamedTuple):
+    cue_count: int
+    pulse_count: int
+
+
+class WelfareReport(_RanchEvent, frozen=True):
+    """One webhook of a report that has counts, or that was built in one of the two states."""
+
+    dev_eui: str
+    simulated_s: float  # The collar built the report at this time.
+    is_accepted: bool
+    counts: Counts | None = None  # These are the collar's own, since its first boot.
+    is_motionless: bool = False
+    is_pulse_limit_reached: bool = False
+
+
+class ListedDay(NamedTuple):
+    start_s: float
+    counts: Counts | None
+    span_s: tuple[float, float] | None  # The counts are of this time.
+    unknown_s: int
+    is_reported: bool
+
+
+class StimulusListing(NamedTuple):
+    dev_eui: str
+    animal_id: str
+    worn_until_s: float
+    days: list[ListedDay]
+
+
+class WelfareListing(_RanchEvent, frozen=True):
+    """What the API shows of the ranch's stimuli after the run. A total is None if it has no counts."""
+
+    collars: list[StimulusListing]
+    animal_totals: dict[str, Counts | None]  # The key is the ear tag.
+    herd_totals: dict[str, Counts | None]
+    total: Counts | None
+    event_counts: dict[str, dict[str, int]]  # The keys are the DevEUI and the type.
+
+
+class PositionReport(_RanchEvent, frozen=True):
+    """A fix that a collar has put into a report, of which the network server has sent a webhook."""
+
+    dev_eui: str
+    simulated_s: float  # The collar built the report at this time.
+    position: Position
+
+
+class TrackListing(_RanchEvent, frozen=True):
+    """The positions that the API returns for a collar after the run."""
+
+    dev_eui: str
+    points: list[tuple[float, float, float]]  # Each is a simulated time, a longitude and a latitude.
+
+
 Event = (
     RanchCreation
     | Registration
@@ -318,6 +374,10 @@ Event = (
     | Replay
     | GatewayLog
     | RadioLog
+    | WelfareReport
+    | WelfareListing
+    | PositionReport
+    | TrackListing
 )
 
 

@@ -58,6 +58,9 @@ class CollarHistory:
     # and after a storage loss.
     animal_states: list[tuple[events.Enforcement | None, events.AnimalState]] = field(default_factory=list)
     reports: ReportLog = field(default_factory=ReportLog)
+    welfare_reports: list[events.WelfareReport] = field(default_factory=list)
+    position_reports: list[events.PositionReport] = field(default_factory=list)
+    track: events.TrackListing | None = None
 
     def add_animal_event(self, event: events.AnimalState | events.ContainmentReport) -> None:
         if isinstance(event, events.AnimalState):
@@ -74,6 +77,17 @@ class CollarHistory:
 
     def count_scheduled_edits(self) -> int:
         return sum(edit.is_scheduled for edit in self.edits)
+
+    def add_record_event(
+        self, event: events.WelfareReport | events.PositionReport | events.TrackListing
+    ) -> None:
+        match event:
+            case events.WelfareReport():
+                self.welfare_reports.append(event)
+            case events.PositionReport():
+                self.position_reports.append(event)
+            case events.TrackListing():
+                self.track = event
 
     def allow_reassignment(self) -> None:
         """Allow a new version for the current fence and for each scheduled one."""
@@ -93,6 +107,7 @@ class RanchHistory:
         self.operation_log: list[events.OperationResponse | events.HazardResponse | events.HerdRead] = []
         self.registration_responses: list[events.RegistrationResponse] = []
         self.animal_listing: events.AnimalListing | None = None
+        self.welfare_listing: events.WelfareListing | None = None
         self.saved_operations: dict[str, events.OperationResponse] = {}  # The key is the change id.
         self.listed_change_ids: list[str] = []
         self._listing: events.EditListing | None = None
@@ -141,18 +156,19 @@ class RanchHistory:
                 | events.OperationResponse()
                 | events.HazardResponse()
                 | events.AnimalListing()
+                | events.WelfareListing()
+                | events.Replay()
+                | events.GatewayLog()
                 | events.HerdRead()
                 | events.ChangeListing()
             ):
-                self._add_operation_event(event)
-            case events.Replay():
-                self.replays.append(event)
-            case events.GatewayLog():
-                self.gateway_logs.append(event)
+                self._add_ranch_event(event)
+            case events.WelfareReport() | events.PositionReport() | events.TrackListing():
+                self._get_collar(event.dev_eui).add_record_event(event)
             case _:
                 self._add_collar_event(self._get_collar(event.dev_eui), event)
 
-    def _add_operation_event(self, event: Event) -> None:
+    def _add_ranch_event(self, event: Event) -> None:
         match event:
             case events.OperationsStart():
                 self.operations_start = event
@@ -160,6 +176,12 @@ class RanchHistory:
                 self.listed_change_ids = event.change_ids
             case events.AnimalListing():
                 self.animal_listing = event
+            case events.Replay():
+                self.replays.append(event)
+            case events.GatewayLog():
+                self.gateway_logs.append(event)
+            case events.WelfareListing():
+                self.welfare_listing = event
             case events.OperationResponse() | events.HazardResponse() | events.HerdRead():
                 self.operation_log.append(event)
         if isinstance(event, events.OperationResponse) and event.change_id:

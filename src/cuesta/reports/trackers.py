@@ -1,5 +1,7 @@
 """Selects a collar's tracker, and changes it when the firmware is upgraded or rolled back."""
 
+from typing import NamedTuple
+
 import msgspec
 from msgspec import structs
 
@@ -10,6 +12,7 @@ from cuesta.protocol.fragment import PORT
 from cuesta.protocol.records import CollarRecord, ContainmentReport
 from cuesta.protocol.report import Report
 from cuesta.protocol.retirement_records import Retirement
+from cuesta.protocol.stimulus_records import StimulusReading
 from cuesta.protocol.v3.report import REPORT_PORT
 from cuesta.reports.authenticated.order import CounterOrder
 from cuesta.reports.authenticated.tracker import AuthenticatedTracker, is_overdue
@@ -88,10 +91,15 @@ def _create_legacy_tracker(collar: ObservedCollar) -> LegacyTracker:
     return LegacyTracker(order)
 
 
+class RetiredReading(NamedTuple):
+    report: Report | None  # Its receipts count.
+    entries: list[ContainmentReport]  # These are added to the retired collar's log.
+    stimuli: tuple[StimulusReading, ...] = ()
+
+
 def read_retired_uplink(
     retirement: Retirement, keyring: Keyring, uplink: Uplink, now: float
-) -> tuple[Report | None, list[ContainmentReport]]:
-    """Return the report whose receipts count, and the entries that it adds to the retired collar's log."""
+) -> RetiredReading:
     # Another late report can start an escape, so every report is logged as it is during one.
     record = structs.replace(retirement.record, is_escaped=True)
     tracker = load_tracker(record)
@@ -102,13 +110,15 @@ def read_retired_uplink(
         return _read_retired_report(collar, retirement, uplink, now)
     report = read_report(uplink)
     if report and isinstance(tracker, LegacyTracker):
-        return report, observe_retired_report(collar, tracker, retirement, uplink, report, now)
-    return report, []
+        return RetiredReading(
+            report, observe_retired_report(collar, tracker, retirement, uplink, report, now)
+        )
+    return RetiredReading(report, [])
 
 
 def _read_retired_report(
     collar: ObservedCollar, retirement: Retirement, uplink: Uplink, now: float
-) -> tuple[Report | None, list[ContainmentReport]]:
+) -> RetiredReading:
     """No counter shows whether a report precedes the retirement. After it, the collar is carried away."""
     order, timestamp = get_counter_order(collar), uplink.received_at
     # The age of the last contact's timestamp is a delay or a wrong clock.
@@ -122,7 +132,7 @@ def _read_retired_report(
         entries = []
     elif latest_time > retirement.retired_at:
         entries = [structs.replace(entry, is_time_estimated=True) for entry in entries]
-    return reading.report, entries
+    return RetiredReading(reading.report, entries, reading.stimuli)
 
 
 def correct_order_times(encoded_order: bytes, lead: ClockLead, now: float) -> bytes:

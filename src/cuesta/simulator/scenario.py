@@ -33,6 +33,7 @@ CornerCount = Annotated[int, Meta(ge=3, le=32)]
 Hectares = Annotated[float, Meta(ge=0.1, le=100_000)]
 Longitude = Annotated[float, Meta(ge=-180, le=180)]
 Latitude = Annotated[float, Meta(ge=-90, le=90)]
+FirmwareVersion = Annotated[str, Meta(pattern=r"\A[0-9]{1,2}\.[0-9]{1,2}\.[0-9]{1,2}\Z")]
 GatewayRole = Literal[
     "own", "prefer_other", "receive_only", "packet_broker", "relay", "private", "two_antennas"
 ]
@@ -137,6 +138,7 @@ class CollarSettings(_Table, frozen=True):
     data_rate_drop_probability: Fraction = 0.0
     adr_bit: bool = False
     gps_error_m: Annotated[float, Meta(ge=0, le=1000)] = 0.0
+    weak_battery_fraction: Fraction = 0.0
     protocol_1_fraction: Fraction = 0.0
     # The remaining keys describe the protocol 2 collars.
     clock_error_s: Annotated[float, Meta(ge=0, le=10)] = 0.02
@@ -149,6 +151,7 @@ class CollarSettings(_Table, frozen=True):
     short_reports: bool = True
     timed_hints: bool = True
     group_fraction: Fraction = 0.0
+    firmware_versions: Annotated[tuple[FirmwareVersion, ...], Meta(min_length=1)] = ("3.0.0",)
     stolen_count: Annotated[int, Meta(ge=0)] = 0
     clock_drift_ppm: Annotated[float, Meta(ge=0, le=100)] = 20.0
     clock_sync_interval_s: Annotated[float, Meta(ge=0, le=86_400)] = 0.0
@@ -165,6 +168,15 @@ class CollarSettings(_Table, frozen=True):
             raise ValueError(
                 "adr_bit needs group_fraction = 0, because a group member sends each report once"
             )
+
+
+class AnimalSettings(_Table, frozen=True):
+    duration_s: Seconds = (
+        0.0  # The run lasts at least this long, and its records are checked, unless this is 0.
+    )
+    approaches_per_day: DailyRate = 0.0
+    stubborn_fraction: Fraction = 0.0
+    downed_fraction: Fraction = 0.0
 
 
 class ClockStep(_Table, frozen=True):
@@ -307,6 +319,7 @@ class Scenario(_Table, frozen=True):
     fast_warmup: bool = False
     fleet: FleetSettings = field(default_factory=FleetSettings)
     radio: RadioSettings = field(default_factory=RadioSettings)
+    animals: AnimalSettings = field(default_factory=AnimalSettings)
     collar: CollarSettings = field(default_factory=CollarSettings)
     network_server: NetworkServerSettings = field(default_factory=NetworkServerSettings)
     networks: Annotated[tuple[NetworkSettings, ...], Meta(max_length=31)] = ()
@@ -321,6 +334,9 @@ class Scenario(_Table, frozen=True):
             raise ValueError(
                 f'the ids of networks must differ from each other and from "{DEFAULT_NETWORK_ID}"'
             )
+        self._check_time("animals.duration_s", self.animals.duration_s)
+        if self.animals.duration_s and self.network_server.clock_steps:
+            raise ValueError("animals.duration_s cannot be combined with network_server.clock_steps")
         if move := self.network_move:
             self._check_time("the end of network_move", move.at_s + move.spread_s)
         if self.fast_warmup and (self.warmup_s < MIN_FAST_WARMUP_S or self.network_move):

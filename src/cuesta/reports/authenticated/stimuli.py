@@ -3,7 +3,13 @@
 from cuesta.domain.timestamps import MAX_WEBHOOK_DELAY_S
 from cuesta.lorawan.events import Uplink
 from cuesta.protocol.stimulus_records import StimulusReading
-from cuesta.protocol.v3.report import Stimuli
+from cuesta.protocol.v3.report import REPORT_PORT, Stimuli
+from cuesta.protocol.v3.report_codec import decode_report
+
+
+def has_stimuli(uplink: Uplink) -> bool:
+    """`uplink` must have a well-formed report, which need not be authentic."""
+    return uplink.port == REPORT_PORT and decode_report(uplink.payload).stimuli is not None
 
 
 def read_stimuli(

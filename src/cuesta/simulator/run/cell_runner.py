@@ -115,10 +115,12 @@ class CellRunner(ConnectedCell):
         self._recorder = recorder
         self._unfinished_ranch_ids: set[str] = set()
         self._are_collars_stopped = False
+        self._min_duration_s = -inf
 
     def start_farmers(
         self, client: CuestaClient, scenario: Scenario, edits: list[PlannedEdit], epoch: float
     ) -> None:
+        self._min_duration_s = scenario.animals.duration_s or -inf
         for ranch in self.layout.ranches:
             ranch_client = client.select_ranch(ranch.ranch_id)
             ranch_edits = [edit for edit in edits if edit.ranch_id == ranch.ranch_id]
@@ -151,7 +153,8 @@ class CellRunner(ConnectedCell):
         self._unfinished_ranch_ids.remove(ranch.ranch_id)
 
     def is_converged(self) -> bool:
-        return self.cell.is_converged() and not self._unfinished_ranch_ids
+        is_due = self.cell.time_s >= self._min_duration_s and not self._unfinished_ranch_ids
+        return is_due and self.cell.is_converged()
 
     def stop_collars(self) -> None:
         self._are_collars_stopped = True

@@ -12,7 +12,14 @@ from cuesta.protocol.fence import Fence, convert_to_degrees
 from cuesta.schema.collars import Collar
 from cuesta.simulator.run.webhooks import is_success
 from cuesta.simulator.world.layout import CollarLayout, RanchLayout
-from cuesta.simulator.world.messages import AnimalObserved, CollarFault, FenceEnforced, ReportedState, Webhook
+from cuesta.simulator.world.messages import (
+    AnimalObserved,
+    CollarFault,
+    FenceEnforced,
+    ReportedRecords,
+    ReportedState,
+    Webhook,
+)
 from cuesta.simulator.world.results import GatewayResult
 
 # This is small enough that several nodes are asked about a collar while its status changes.
@@ -33,6 +40,7 @@ class Recorder(SegmentWriter):
         # changed.
         self.recent_collars: deque[tuple[str, str]] = deque(maxlen=_RECENT_COLLAR_COUNT)
         self.registered_dev_euis: set[str] = set()
+        self.last_response_at = 0.0  # This is the monotonic time of the latest webhook with records.
         self.operated_ranch_ids: set[str] = set()
         self._reported_versions: set[tuple[str, int, int]] = set()
         # These are the reports of the newest accepted run, by DevEUI.
@@ -140,12 +148,36 @@ class Recorder(SegmentWriter):
             self.retained_webhooks.append(webhook)
         if webhook.report and not webhook.report.is_faulty and is_success(status):
             self._record_containment(webhook.ranch_id, webhook.dev_eui, webhook.report, is_accepted=True)
+        if webhook.report and webhook.report.records and webhook.dev_eui in self.registered_dev_euis:
+            self._record_records(webhook, webhook.report.records, is_success(status))
         version = webhook.report.confirmed_version if webhook.report else 0
         self.write_event(
             events.WebhookResponse(
                 time.monotonic(), webhook.ranch_id, webhook.dev_eui, webhook.event_type, status, version
             )
         )
+
+    def _record_records(self, webhook: Webhook, records: ReportedRecords, is_accepted: bool) -> None:
+        self.last_response_at = now = time.monotonic()
+        time_s, position, counts, *states = records
+        if position:
+            self.write_event(
+                events.PositionReport(
+                    now, webhook.ranch_id, webhook.dev_eui, time_s, convert_to_degrees(position)
+                )
+            )
+        if counts or any(states):
+            self.write_event(
+                events.WelfareReport(
+                    now,
+                    webhook.ranch_id,
+                    webhook.dev_eui,
+                    time_s,
+                    is_accepted,
+                    events.Counts(*counts) if counts else None,
+                    *states,
+                )
+            )
 
     def record_status(self, ranch_id: str, collar: Collar, started_at: float, server: str) -> None:
         self.write_event(

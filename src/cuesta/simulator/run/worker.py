@@ -31,6 +31,7 @@ from cuesta.simulator.run.network_move import MovingSender, declare_shared_gatew
 from cuesta.simulator.run.options import RealServer
 from cuesta.simulator.run.queue_api import serve_queue_api
 from cuesta.simulator.run.readers import poll_status, read_back_animals, read_back_ranch, wait_for_contacts
+from cuesta.simulator.run.record_readers import read_back_records
 from cuesta.simulator.run.recorder import Recorder
 from cuesta.simulator.run.replay import Replayer
 from cuesta.simulator.run.shared_clock import SharedClock
@@ -138,7 +139,7 @@ class Worker:
 
     async def create_cells(self, access: BackendAccess, epoch: float) -> None:
         """Create the cells, with stopped clocks. `epoch` is the Unix time of simulated time 0."""
-        plan, recorder = self._plan, self._recorder
+        plan, recorder, self._epoch = self._plan, self._recorder, epoch
         sender = self._create_sender(self._select_token(access))
         self._resources.push_async_callback(sender.aclose)
         client = await self._resources.enter_async_context(access.create_client(SINGLE_ATTEMPT))
@@ -237,6 +238,11 @@ class Worker:
                     await read_back_animals(
                         client, self._recorder, self._plan.scenario, ranch.ranch_id, runner.cell.time_s
                     )
+                    if self._plan.scenario.animals.duration_s:
+                        ranch_client = client.select_ranch(ranch.ranch_id)
+                        await read_back_records(
+                            ranch_client, self._recorder, ranch, self._epoch, runner.cell.time_s
+                        )
         self._recorder.record_gateways(gateway for result in results for gateway in result.gateways)
         for runner in self._runners:
             runner.record_radio_logs()

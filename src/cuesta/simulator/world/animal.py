@@ -1,7 +1,7 @@
 """An animal's true movement: a random walk while grazing, and a walk into a fence that it is outside of."""
 
 from functools import lru_cache
-from math import dist, sqrt
+from math import dist, inf, sqrt
 from random import Random
 from typing import NamedTuple
 
@@ -29,6 +29,8 @@ class Animal:
     ) -> None:
         self.position = home
         self.point = projection.to_point(home)
+        self.downed_at_s = inf  # It does not move from this time on.
+        self.is_restrained = True  # This is false while its collar gives no stimuli.
         self._home = home
         self._range_m = range_m
         self._projection = projection
@@ -42,6 +44,8 @@ class Animal:
 
     def advance_time(self, time_s: float, fence: Fence) -> None:
         """Take one step, which covers the time since the previous call. `fence` is the active fence."""
+        if time_s >= self.downed_at_s:
+            return
         elapsed_s = time_s - self._time_s
         self._time_s = time_s
         is_contained = fence.contains(self.point)
@@ -55,7 +59,7 @@ class Animal:
             target = _find_interior_position(fence, self._projection)
             position = _move_towards(position, target, DRIFT_SPEED_M_PER_S * elapsed_s)
         point = self._projection.to_point(position)
-        is_stimulated = is_contained and not fence.contains(point)
+        is_stimulated = is_contained and self.is_restrained and not fence.contains(point)
         if not is_stimulated or self._stream.random() < ESCAPE_PROBABILITY:
             self.position = position
             self.point = point
@@ -89,6 +93,9 @@ class RotatingAnimal(Animal):
         return self._walk is not None and self._time_s > self._walk.start_s
 
     def advance_time(self, time_s: float, fence: Fence) -> None:
+        if time_s >= self.downed_at_s:
+            self._walk = None
+            return
         if self._walk is None and fence is not self._followed_fence:
             self._followed_fence = fence
             self._start_walk(time_s, fence)

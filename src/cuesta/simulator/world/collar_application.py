@@ -25,10 +25,11 @@ from cuesta.simulator.world.layout import CollarLayout
 from cuesta.simulator.world.mac import ApplicationPayload
 from cuesta.simulator.world.messages import CollarFault, FenceEnforced
 from cuesta.simulator.world.randomness import draw_event
-from cuesta.simulator.world.report_reader import ReportReader, ReportReading
+from cuesta.simulator.world.report_reader import ReportReader, ReportReading, read_records
 
 DAY_S = 86_400
 BATTERY_RANGE_PERCENT = (55, 100)
+WEAK_BATTERY_RANGE_PERCENT = (5, 25)
 
 _PREFIXES_WITHOUT_BODY = COMPLETION_PREFIX, DUE_NOTICE_PREFIX
 
@@ -50,6 +51,8 @@ class CollarApplication:
         self._unrecorded_activations: list[Flash] = []
         self.firmware.activation_listener = self._unrecorded_activations.append
         self._battery_percent = stream.randint(*BATTERY_RANGE_PERCENT)
+        if draw_event(stream, self._settings.weak_battery_fraction):
+            self._battery_percent = stream.randint(*WEAK_BATTERY_RANGE_PERCENT)
         self._activation_event_id: int | None = None
         self._storage_loss_at_s = layout.storage_loss_at_s
         self._next_reboot_s = self._draw_fault_time(self._settings.reboots_per_day)
@@ -62,6 +65,9 @@ class CollarApplication:
         self._next_coverage_gap_s = self._draw_fault_time(self._settings.coverage_gaps_per_day)
         self._coverage_returns_at_s = -inf
         self.animal = context.create_animal(layout, stream)
+        self._behaviour = context.get_behaviour(layout.animal_id)
+        if self._behaviour:
+            self.animal.downed_at_s = self._behaviour.downed_at_s
         self._gps = GpsReceiver(context, self.firmware, self.animal, stream)
 
     def prepare_uplink(self) -> bool:
@@ -71,6 +77,8 @@ class CollarApplication:
         must_rejoin = self._apply_due_faults(time_s)
         self.firmware.advance_time(self._context.epoch + time_s)
         self._observe_enforcement()
+        if self._behaviour:
+            self._behaviour.advance_time(self.firmware, self.animal, time_s, self._context.epoch)
         self.animal.advance_time(time_s, self.firmware.flash.active.fence)
         return must_rejoin
 
@@ -95,11 +103,14 @@ class CollarApplication:
             if faulty_payload.port == PORT:
                 self._reading = self._report_reader.read_faulty_payload(faulty_payload.data)
             return faulty_payload
-        data = collar.build_report(self._gps.draw_fix(), self._battery_percent, max_payload_bytes)
+        data = collar.build_report(fix := self._gps.draw_fix(), self._battery_percent, max_payload_bytes)
+        payload = ApplicationPayload(collar.report_port, data)
+        self._reading = reading = self._report_reader.read_report(payload)
+        if self._context.scenario.animals.duration_s and reading.state:
+            records = read_records(collar, data, fix, self._events.time_s, self._context.epoch)
+            self._reading = reading._replace(state=reading.state._replace(records=records))
         self._observe_enforcement()
         self._gps.record_fix(self._events.time_s)
-        payload = ApplicationPayload(collar.report_port, data)
-        self._reading = self._report_reader.read_report(payload)
         return payload
 
     def pop_reading(self) -> ReportReading:

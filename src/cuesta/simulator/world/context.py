@@ -6,6 +6,7 @@ from cuesta.lorawan.regions import REGIONS
 from cuesta.protocol.fence import convert_to_degrees
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.animal import Animal, RotatingAnimal
+from cuesta.simulator.world.behaviour import Behaviour
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.event_queue import EventQueue
 from cuesta.simulator.world.group_traffic import GroupMessageLog
@@ -32,6 +33,7 @@ class CellContext:
         self.clock_stream = self.create_stream("clocks")
         self.rollout = RolloutTracker(layout, edits, self.events)
         self.stolen_dev_euis = {dev_eui for edit in edits for dev_eui in edit.stolen_dev_euis}
+        self._behaviours: dict[str, Behaviour] = {}  # The key is the ear tag.
         loops_by_herd = {(edit.ranch_id, edit.herd_id): edit.loop for edit in edits if edit.loop}
         self._loops_by_animal_id = {
             collar.animal_id: loop
@@ -47,6 +49,15 @@ class CellContext:
         if loop := self._loops_by_animal_id.get(collar.animal_id):
             return RotatingAnimal(loop, range_m, projection, stream, self.events.time_s)
         return Animal(collar.position, range_m, projection, stream, self.events.time_s)
+
+    def get_behaviour(self, animal_id: str) -> Behaviour | None:
+        """Return None if the scenario's animals neither approach their fences nor go down."""
+        settings = self.scenario.animals
+        if not (settings.approaches_per_day or settings.downed_fraction):
+            return None
+        if animal_id not in self._behaviours:
+            self._behaviours[animal_id] = Behaviour(self.scenario, animal_id)
+        return self._behaviours[animal_id]
 
     def list_gateway_locations(self) -> list[dict[str, float]]:
         """List them by gateway index, in the form that both network servers report."""

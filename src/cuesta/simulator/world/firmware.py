@@ -5,6 +5,7 @@ from typing import Literal
 from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.v3.collar import Protocol3Collar
+from cuesta.protocol.v3.report import FirmwareVersion
 from cuesta.protocol.v3.signatures import derive_signing_key
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.layout import CollarLayout
@@ -42,6 +43,12 @@ def create_firmware(scenario: Scenario, layout: CollarLayout, fleet_key: bytes) 
         if protocol == 3
         else Collar(dev_eui, key, capabilities if protocol == 2 else None)
     )
+    if isinstance(collar, Protocol3Collar):
+        versions = settings.firmware_versions
+        version = (
+            create_stream(scenario.seed, "version", dev_eui).choice(versions) if versions[1:] else versions[0]
+        )
+        collar.firmware_version = FirmwareVersion(*map(int, version.split(".")))
     stream = create_stream(scenario.seed, "firmware", dev_eui)
     stream.random()  # `draw_protocol` has used this value.
     if stream.random() < settings.invalid_clock_fraction and protocol > 1:

@@ -20,6 +20,7 @@ from cuesta.simulator.world.projection import Position, Projection
 from cuesta.simulator.world.randomness import create_stream, draw_event
 
 FAULT_PERIOD_S = 3600.0  # Collars fall silent, lose their storage or are replaced within this period.
+_FAULT_PERIOD_FRACTION = 0.4  # If it is longer, the period is this part of `animals.duration_s`.
 
 # Each area has a name, a longitude, a latitude and the largest offset of a cell in degrees. The list covers
 # all four hemispheres, the equator, a high latitude, the prime meridian and the antimeridian.
@@ -219,6 +220,7 @@ class _RanchBuilder:
         self._fleet = scenario.fleet
         self._idle_interval_s = scenario.collar.idle_interval_s
         self._warmup_s = scenario.warmup_s
+        self._fault_period_s = max(FAULT_PERIOD_S, _FAULT_PERIOD_FRACTION * scenario.animals.duration_s)
         self._number = number
         self._ranch_id = ranch_id
         self._gateway_count = gateway_count
@@ -298,7 +300,7 @@ class _RanchBuilder:
     def _build_collar(self, serial: int, herd_id: str, center: Position) -> CollarLayout:
         stream = self._stream
         defect = self._defects[serial]
-        fault_time_s = stream.uniform(0, FAULT_PERIOD_S)
+        fault_time_s = stream.uniform(0, self._fault_period_s)
         collar = CollarLayout(
             self._format_eui(_COLLAR_PREFIX, serial),
             animal_id=f"{self._number}-{serial + 1:04}",

@@ -17,6 +17,16 @@ GatewayStatus = Literal[
 ]
 
 
+class ReportedRecords(NamedTuple):
+    """What the collar knew of its animal when it built a report."""
+
+    time_s: float
+    position: Point | None  # This and the next are None unless the report has them.
+    stimulus_counts: tuple[int, int] | None = None  # These are the cues and the pulses.
+    is_motionless: bool = False
+    is_pulse_limit_reached: bool = False
+
+
 class ReportedState(NamedTuple):
     """The versions that a genuine report acknowledges; 0 where it has no such receipt."""
 
@@ -26,6 +36,7 @@ class ReportedState(NamedTuple):
     run_number: int = 0  # This increases with each change of the reported containment.
     is_faulty: bool = False  # The payload is forged or random, so the backend may believe or discard it.
     escape_count: int | None = None  # Only protocol 3 has it. It rises at each escape and each return.
+    records: ReportedRecords | None = None  # It is present if the scenario has `animals.duration_s`.
 
 
 class Webhook(Struct, frozen=True, gc=False):

@@ -5,12 +5,15 @@ from typing import NamedTuple
 from cuesta.checker.containment import observations
 from cuesta.checker.events import UplinkFlag
 from cuesta.protocol.bits import DecodeError
+from cuesta.protocol.collar import Collar
+from cuesta.protocol.fence import Point
 from cuesta.protocol.report import Containment, TransferSection, TransferState, decode_report
 from cuesta.protocol.v3 import report_codec
+from cuesta.protocol.v3.collar import MOTIONLESS_LIMIT_S, Protocol3Collar
 from cuesta.protocol.v3.report import ESCAPE_COUNT_MODULUS, REPORT_PORT
 from cuesta.simulator.world.animal_monitor import CONTAINMENT_NAMES
 from cuesta.simulator.world.mac import ApplicationPayload
-from cuesta.simulator.world.messages import ReportedState
+from cuesta.simulator.world.messages import ReportedRecords, ReportedState
 
 
 class ReportReading(NamedTuple):
@@ -72,6 +75,27 @@ class ReportReader:
         self._run_number += run != self._run
         self._run = run
         return state._replace(containment=run[0], run_number=self._run_number, escape_count=escape_count)
+
+
+def read_records(collar: Collar, data: bytes, fix: Point, time_s: float, epoch: float) -> ReportedRecords:
+    """`data` is the report that `collar` has just built from `fix`. The values are not decoded from it."""
+    if not isinstance(collar, Protocol3Collar):
+        telemetry = decode_report(data).telemetry
+        return ReportedRecords(
+            time_s, fix if telemetry and (telemetry.position or telemetry.offset) else None
+        )
+    report, stimuli, since = (
+        report_codec.decode_report(data),
+        collar.secure_state.stimuli,
+        collar.motionless_since,
+    )
+    return ReportedRecords(
+        time_s,
+        fix if report.position or report.offset else None,
+        (stimuli.cue_count, stimuli.pulse_count) if report.stimuli else None,
+        since is not None and epoch + time_s - since >= MOTIONLESS_LIMIT_S,
+        collar.is_pulse_limit_reached,
+    )
 
 
 def _is_receiving(progress: TransferSection | None) -> bool:
