@@ -1,16 +1,18 @@
 """Which cues and pulses each animal, herd and day has, and the alerts about them."""
 
 import asyncio
+import itertools
+from collections import Counter
 from datetime import date, datetime, timedelta
 from zoneinfo import ZoneInfo
 
 import pytest
 
+from cuesta.api import welfare
 from cuesta.protocol.report import Containment, HandoverState
 from cuesta.schema.collars import CollarReplacement, CollarTransfer, CollarUpdate
 from cuesta.schema.ranches import RanchRequest
 from cuesta.storage.maintenance.retention import prune_history
-from cuesta.storage.welfare import reading
 from cuesta.storage.welfare.writing import write_stimuli
 from tests.support.api import HERD_ID, allocate_dev_euis, assert_problem, collect_items, expect_refusal
 from tests.support.welfare import build_protocol_3_fields, read_csv, report_stimuli
@@ -32,7 +34,7 @@ async def report_at(ranch, dev_eui, day_index, hour, cue_count, pulse_count):
 
 async def list_days(ranch, name):
     """Return the cues, the pulses and the unknown hours of each day from `FIRST_DAY` on."""
-    record = await ranch.client.welfare.get_animal_stimuli(name, FIRST_DAY)
+    record = await ranch.client.welfare.get_stimuli(FIRST_DAY, animal=name)
     return [(day.cue_count, day.pulse_count, round(day.unknown_s / HOUR_S)) for day in record.items]
 
 
@@ -46,7 +48,7 @@ async def test_a_rise_belongs_to_the_day_of_its_report_and_a_gap_is_unknown(ranc
         await report_at(ranch, cow, *values)
     set_time(ranch, 4, 15)
     assert await list_days(ranch, cow) == [(7, 2, 4), (None, None, 24), (5, 1, 0), (0, 0, 0), (0, 0, 3)]
-    record = await ranch.client.welfare.get_animal_stimuli("nz-0", FIRST_DAY)
+    record = await ranch.client.welfare.get_stimuli(FIRST_DAY, animal="nz-0")
     assert (record.total.cue_count, record.total.pulse_count) == (12, 3)
     assert record.items[2].counted_from == record.items[0].counted_until
     assert [day.is_reported for day in record.items] == [True] * 5
@@ -73,9 +75,9 @@ async def test_an_older_collar_is_not_reported_and_never_zero(ranch):
     older, upgraded, _ = ranch.dev_euis
     await report_at(ranch, upgraded, 1, 6, 0, 0)
     await ranch.report_contact(older)
-    record = await ranch.client.welfare.get_animal_stimuli(older, FIRST_DAY)
+    record = await ranch.client.welfare.get_stimuli(FIRST_DAY, animal=older)
     assert {(each.cue_count, each.is_reported) for each in [*record.items, record.total]} == {(None, False)}
-    days = (await ranch.client.welfare.get_herd_stimuli(HERD_ID, FIRST_DAY)).items
+    days = (await ranch.client.welfare.get_stimuli(FIRST_DAY, herd_id=HERD_ID)).items
     counts = [(day.pulse_count, day.is_reported, day.counted_animal_count, day.animal_count) for day in days]
     assert counts == [(None, False, 0, 3), (0, True, 1, 3)]
 
@@ -105,7 +107,7 @@ async def test_an_animal_keeps_its_counts_across_collars_and_each_herd_has_its_p
     await report_at(ranch, spare, 0, 12, 9, 4)
     assert await list_days(ranch, "NZ-0") == [(19, 6, 3)]
     for herd_id, expected in (HERD_ID, (14, 3)), ("steers", (5, 3)), (None, (19, 6)):
-        record = await ranch.client.welfare.get_herd_stimuli(herd_id, FIRST_DAY)
+        record = await ranch.client.welfare.get_stimuli(FIRST_DAY, herd_id=herd_id)
         assert (record.total.cue_count, record.total.pulse_count) == expected
         first = record.animals[0]
         assert (first.animal_id, first.dev_eui, first.cue_count, first.pulse_count) == (
@@ -138,7 +140,7 @@ async def test_a_reused_collar_gives_its_next_animal_none_of_the_former_ones_sti
 async def test_a_change_of_time_zone_loses_no_count(ranch):
     await report_stimuli(ranch, ranch.dev_euis[0], 4, 1)
     await ranch.admin.put_ranch(RanchRequest(name="La Loma", time_zone="Pacific/Pago_Pago"))
-    record = await ranch.client.welfare.get_herd_stimuli(None, date(2020, 1, 1), date(2099, 1, 1))
+    record = await ranch.client.welfare.get_stimuli(date(2020, 1, 1), date(2099, 1, 1))
     assert (record.total.cue_count, record.total.pulse_count) == (4, 1)
 
 
@@ -185,7 +187,7 @@ async def test_a_prune_leaves_old_days_unknown_and_later_ones_right(ranch):
     await report_stimuli(ranch, cow, 5, 1)
     await prune_history(ranch.database, 0, ranch.now + 1)
     await report_at(ranch, cow, 0, 1, 7, 2)
-    total = (await ranch.client.welfare.get_animal_stimuli(cow, date(2020, 1, 1))).total
+    total = (await ranch.client.welfare.get_stimuli(date(2020, 1, 1), animal=cow)).total
     assert (total.cue_count, total.pulse_count) == (2, 1)
 
 
@@ -197,15 +199,15 @@ async def test_days_are_given_as_dates_or_times_and_bad_ones_are_refused(ranch, 
         "GET", f"{path}from={FIRST_DAY}T13:00:00Z&to={FIRST_DAY.year}-06-03T23:00"
     )
     assert [day["date"][5:] for day in reply.json["items"]] == ["06-02", "06-03"]
-    assert len((await ranch.client.welfare.get_animal_stimuli(cow)).items) == 30
+    assert len((await ranch.client.welfare.get_stimuli(animal=cow)).items) == 30
     for query in "from=5", "from=2030-13-01", "to=1900-01-01", "from=2030-01-02&to=2030-01-01", "to=":
         assert_problem(await ranch.send_request("GET", path + query), 422, "invalid_request")
     for name in other_ranch.dev_euis[0], "nobody":
         with expect_refusal(404, "not_found"):
-            await ranch.client.welfare.get_animal_stimuli(name)
+            await ranch.client.welfare.get_stimuli(animal=name)
     with expect_refusal(404, "not_found"):
-        await ranch.client.welfare.get_herd_stimuli("nobody")
-    monkeypatch.setattr(reading, "MAX_LISTED_DAY_COUNT", 50)
+        await ranch.client.welfare.get_stimuli(herd_id="nobody")
+    monkeypatch.setattr(welfare, "MAX_EXPORTED_DAY_COUNT", 50)
     with expect_refusal(422, "too_many_days"):
         await ranch.client.welfare.export_stimuli()
 
@@ -230,3 +232,36 @@ async def test_the_commands_show_and_export_the_counts(ranch, run_as_farmer):
         ("", "unknown"),
     ]
     assert {row[1:] for row in rows if row[0] == "NZ-1"} == {("", "not reported")}
+
+
+@pytest.mark.parametrize(
+    ("pulse_counts", "expected"),
+    [([6, 3], None), ([6, 3, 1], "learned"), ([6, 5, 4], "learning"), ([6, 2, 5], "not_learning")],
+)
+async def test_a_herd_is_learning_if_ever_fewer_cues_are_followed_by_a_pulse(ranch, pulse_counts, expected):
+    for index, total in enumerate(itertools.accumulate(pulse_counts)):
+        await report_at(ranch, ranch.dev_euis[0], index, 12, 10 * (index + 1), total)
+    learning = (await ranch.send_request("GET", f"/herds/{HERD_ID}/stimuli")).json["learning"]
+    assert (learning and learning["state"]) == expected
+
+
+async def test_a_signed_proof_can_include_the_counts(ranch, run_as_farmer):
+    edit = await ranch.move_herd()
+    for values in (0, 12, 6, 2), (1, 12, 9, 3):
+        await report_at(ranch, ranch.dev_euis[0], *values)
+    await ranch.client.update_collar(ranch.dev_euis[0], CollarUpdate(herd_id="steers"))
+    await report_at(ranch, ranch.dev_euis[0], 1, 13, 20, 4)
+    for subject, expected in [
+        (f"--herd {HERD_ID} --date {FIRST_DAY}", [(None, None), (None, None), (6, 2)]),
+        (f"--animal NZ-0 --from {FIRST_DAY}T05:00", [(6, 2), (14, 2)]),
+        ("--herd steers", [(11, 1)]),
+    ]:
+        await run_as_farmer(f"proof export proof.json --stimuli {subject}")
+        days = (await run_as_farmer("proof verify proof.json --json"))["statement"]["stimuli"]
+        assert Counter((day["cue_count"], day["pulse_count"]) for day in days) == Counter(expected)
+    assert "11 cues and 1 pulse" in await run_as_farmer("proof verify proof.json")
+    page = await ranch.send_request("GET", f"/proof.html?herd_id={HERD_ID}&stimuli=true&language=es")
+    assert "<td>3<td>1" in page.text and "No comunicado" in page.text
+    assert (await ranch.send_request("GET", f"/proof?herd_id={HERD_ID}")).json["statement"]["stimuli"] is None
+    reply = await ranch.send_request("GET", f"/proof?edit_id={edit.id}&stimuli=true")
+    assert_problem(reply, 422, "invalid_request")

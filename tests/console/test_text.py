@@ -94,6 +94,10 @@ def test_every_page_is_in_spanish_for_a_spanish_browser(browser, ranch, device):
         f"gateway/{ranch.gateway_id}": "Sin cola",
         f"gateway-editor/{ranch.gateway_id}": "Nombre",
         "more": "Avisos",
+        "welfare": "No comunicado",
+        "animal-welfare/Bella": "firmware antiguo",
+        "inventory": "Protocolo 2",
+        "stolen": "Ningún collar",
         "devices": "ispositivo",
         "access-log": "Administrador",
     }

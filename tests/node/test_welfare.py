@@ -1,10 +1,13 @@
 """Stimuli, their alerts and stolen collars on real nodes."""
 
+import time
+
 from cuesta.cluster.tasks import wait_until
 from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.v3.collar import MOTIONLESS_LIMIT_S, PULSE_LIMIT, Protocol3Collar
+from cuesta.schema.collars import CollarReplacement
 from tests.support.fences import CENTER, KEY
-from tests.support.node_harness import start_harness
+from tests.support.node_harness import UPLINK_INTERVAL_S, start_harness
 
 
 async def create_collar(harness):
@@ -34,7 +37,7 @@ async def test_stimuli_add_up_across_lost_reports_a_reboot_and_a_takeover(tmp_pa
 
         async def has_own_total():
             total, own = (
-                (await collar.ranch.welfare.get_animal_stimuli(collar.dev_eui)).total,
+                (await collar.ranch.welfare.get_stimuli(animal=collar.dev_eui)).total,
                 firmware.secure_state,
             )
             return (total.cue_count, total.pulse_count) == (own.stimuli.cue_count, own.stimuli.pulse_count)
@@ -64,6 +67,21 @@ async def test_stimuli_add_up_across_lost_reports_a_reboot_and_a_takeover(tmp_pa
             await harness.post(harness.cluster.url + collar.path, body)
         assert (await collar.get_status()).is_unfenced
         assert await has_own_total() and await has_alerts()
+
+
+async def test_a_delayed_report_of_a_replaced_collar_counts_for_its_animal(tmp_path):
+    async with start_harness(tmp_path, node_count=1) as harness:
+        collar = await create_collar(harness)
+        collar.firmware.give_stimulus(True)
+        collar.timestamp = time.time() - UPLINK_INTERVAL_S
+        delayed = collar.build_uplink()
+        await collar.ranch.replace_collar(collar.dev_eui, CollarReplacement(dev_eui="00000000000000AA"))
+        assert (await harness.post(harness.cluster.url + collar.path, delayed)).status == 204
+
+        async def has_pulse():
+            return (await collar.ranch.welfare.get_stimuli(herd_id="herd")).total.pulse_count == 1
+
+        await wait_until("the pulse counts", has_pulse)
 
 
 async def test_a_stolen_collar_keeps_its_position_recorded_and_raises_no_escape(tmp_path):

@@ -12,6 +12,7 @@ from cuesta.api.stalled_writes import PAUSE_REASON
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import snap_point
+from cuesta.protocol.v3.collar import Protocol3Collar
 from tests.support.api import FORGET_FENCES, open_database
 from tests.support.node_harness import start_harness
 from tests.support.shapes import convert_offset, make_polygon, make_rectangle
@@ -88,12 +89,18 @@ class ConsoleRanch:
     def create_token(self, name="Ana", **fields):
         return self.call_api("POST", "/tokens", name=name, **fields)
 
-    def add_collar(self, animal_id, herd_id):
+    def add_collar(self, animal_id, herd_id, firmware_version=None):
+        """Return the collar's firmware, which runs protocol 3 if it has a version."""
         dev_eui = self.dev_euis[animal_id] = f"{next(_identifiers):016X}"
         key = bytes.fromhex(dev_eui * 2)
-        self._firmware[animal_id] = Collar(dev_eui, key, REFERENCE_CAPABILITIES)
+        self._firmware[animal_id] = (
+            Protocol3Collar(dev_eui, key, firmware_version=firmware_version)
+            if firmware_version
+            else Collar(dev_eui, key, REFERENCE_CAPABILITIES)
+        )
         collar = {"dev_eui": dev_eui, "animal_id": animal_id, "herd_id": herd_id, "key": key.hex()}
         self.call_api("POST", "/collars", collars=[collar])
+        return self._firmware[animal_id]
 
     def get_collar(self, animal_id):
         return self.call_api("GET", f"/collars/{self.dev_euis[animal_id]}")
@@ -117,14 +124,18 @@ class ConsoleRanch:
         page.goto(f"{self.console_url}#token={self.create_token(name, **fields)['token']}")
         page.get_by_role("navigation", name="Sections").get_by_role("link").first.wait_for()
 
-    def send_uplink(self, animal_id, offset_m=(100, 100), gateway_id=None):
+    def send_uplink(self, animal_id, offset_m=(100, 100), gateway_id=None, battery_percent=90):
         """Report a position, and return whether the collar received a downlink in response."""
         backend = self._backend
         firmware = self._firmware[animal_id]
         dev_eui = self.dev_euis[animal_id]
-        payload = firmware.build_report(snap_point(*convert_offset(*offset_m, origin=ORIGIN)), 90)
+        payload = firmware.build_report(
+            snap_point(*convert_offset(*offset_m, origin=ORIGIN)), battery_percent
+        )
         gateways = [(gateway_id or self.gateway_id, -90)]
-        [body] = encode_uplink_copies(self.id, dev_eui, time.time(), next(_identifiers), payload, 7, gateways)
+        [body] = encode_uplink_copies(
+            self.id, dev_eui, time.time(), next(_identifiers), payload, 7, gateways, firmware.report_port
+        )
         request_count = len(backend.queue_requests)
         response = backend.portal.call(backend.post, f"{backend.cluster.url}/v1/webhooks/tts/{self.id}", body)
         assert response.status == 204

@@ -39,6 +39,9 @@ _STATUS_COLUMNS = (
     "latitude",
     "battery_percent",
     "gateway_id",
+    "is_motionless",
+    "is_pulse_limit_reached",
+    "stolen_at",
 )
 
 
@@ -62,9 +65,10 @@ for _kind, _collection in COLLECTION_PATHS.items():
 
 
 @router.get("/exports/status.csv", response_class=Response, responses={200: {"content": {"text/csv": {}}}})
-async def export_status(context: Context, ranch_id: RanchId) -> Response:
+async def export_status(context: Context, ranch_id: RanchId, stolen: bool = False) -> Response:
+    """Return the collars in service, or with `stolen` those that are marked as stolen."""
     async with context.read_ranch(ranch_id, BULK_TIMEOUT_S) as ranch:
-        records = await collar_states.list_collars(ranch, limit=_ALL_ROWS)
+        records = await collar_states.list_collars(ranch, only_stolen=stolen, limit=_ALL_ROWS)
     content = await asyncio.to_thread(export_csv, _STATUS_COLUMNS, map(_build_status_row, records))
     return build_download(content, "text/csv", f"{ranch_id}-status.csv")
 

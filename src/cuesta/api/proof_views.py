@@ -14,6 +14,7 @@ from cuesta.storage.proofs.proof_incidents import AnimalIncident
 from cuesta.storage.proofs.proofs import AssignmentEvidence, Evidence, ReceiptEvidence
 from cuesta.storage.ranches.features import FeatureRecord
 from cuesta.storage.ranches.ranch_records import RanchRecord
+from cuesta.storage.welfare.reading import AnimalDay
 
 
 def build_statement(
@@ -24,6 +25,7 @@ def build_statement(
     start: float | None,
     end: float,
     now: float,
+    stimuli: Sequence[AnimalDay] | None = None,
 ) -> Statement:
     assignments = defaultdict(list)
     previous_fences: defaultdict[str, list[tuple[int, Fence]]] = defaultdict(list)
@@ -70,6 +72,7 @@ def build_statement(
             "incidents": [_describe_incident(part, now) for part in evidence.incidents],
             "incidents_since": ranch.incidents_since if first_time < (ranch.incidents_since or 0) else None,
             "features": _describe_features(features, evidence),
+            "stimuli": stimuli,
         }
     )
 

@@ -17,6 +17,7 @@ from cuesta.api.problems import ProblemError
 from cuesta.api.proof_views import build_statement
 from cuesta.api.route_class import RANCH_PATH, create_router
 from cuesta.domain.history import Period
+from cuesta.domain.stimuli import get_local_date
 from cuesta.proof.page import render_page
 from cuesta.proof.signing import derive_public_key, sign_statement
 from cuesta.schema.base import (
@@ -36,9 +37,12 @@ from cuesta.storage.proofs import history, proofs
 from cuesta.storage.ranches.features import fetch_features
 from cuesta.storage.ranches.ranch_records import RanchRecord, fetch_ranch
 from cuesta.storage.ranches.transactions import RanchSnapshot
+from cuesta.storage.welfare.reading import AnimalDay, DayRange, Selection, list_animal_days
 from cuesta.time_zones import load_time_zone
 
 router = create_router("proofs", prefix="")
+
+MAX_STIMULUS_DAY_COUNT = 50_000  # Of all animals together
 
 Time = Annotated[
     Annotated[dt.datetime, REQUIRE_DATE_TIME_TEXT, REQUIRE_SUPPORTED_YEAR] | None,
@@ -98,9 +102,15 @@ async def _select_language(
 
 
 Subject = Annotated[ProofSubject, Depends(_parse_subject)]
+IncludesStimuli = Annotated[bool, Query(description="Include each animal's cues and pulses, by day.")]
 
 
-async def _build_proof(context: ApiContext, ranch_id: str, subject: ProofSubject) -> Proof:
+async def _build_proof(context: ApiContext, ranch_id: str, subject: ProofSubject, has_stimuli: bool) -> Proof:
+    if has_stimuli and subject.edit_id is not None:
+        raise ProblemError(
+            422, "invalid_request", "stimuli requires a collar, an animal or a herd, not edit_id"
+        )
+    stimuli = None
     async with context.read_ranch(ranch_id, BULK_TIMEOUT_S) as ranch:
         record = await fetch_ranch(ranch.connection, ranch_id)
         now = ranch.plan_time
@@ -112,15 +122,33 @@ async def _build_proof(context: ApiContext, ranch_id: str, subject: ProofSubject
             start, end = _resolve_times(record, subject, now)
             periods = await _find_periods(ranch, subject)
             evidence = await proofs.fetch_period_evidence(ranch, periods, start, end)
+            if has_stimuli:
+                stimuli = await _list_stimuli(ranch, record, subject, periods, start, end)
             earlier_periods = [period for period in periods if period.ended_at <= start]
             if earlier_periods and not evidence.periods and not (subject.herd_id or subject.herd_key):
                 evidence.periods.append(max(earlier_periods, key=lambda period: period.ended_at))
         features = await fetch_features(ranch.connection, ranch_id, get_args(ProofFeatureKind))
     return await asyncio.to_thread(
         lambda: sign_statement(
-            build_statement(record, subject, evidence, features, start, end, now),
+            build_statement(record, subject, evidence, features, start, end, now, stimuli),
             context.settings.signing_key,
         )
+    )
+
+
+async def _list_stimuli(
+    ranch: RanchSnapshot,
+    record: RanchRecord,
+    subject: ProofSubject,
+    periods: list[Period],
+    start: float,
+    end: float,
+) -> list[AnimalDay]:
+    time_zone = load_time_zone(record.time_zone)
+    herd_key = periods[0].herd_key if periods and (subject.herd_id or subject.herd_key) else None
+    days = DayRange(get_local_date(start, time_zone), get_local_date(math.floor(end), time_zone), time_zone)
+    return await list_animal_days(
+        ranch, Selection.from_periods(periods, herd_key), days, MAX_STIMULUS_DAY_COUNT
     )
 
 
@@ -157,10 +185,12 @@ def _resolve_times(ranch: RanchRecord, subject: ProofSubject, now: float) -> tup
 
 
 @router.get(f"{RANCH_PATH}/proof", response_model=Proof, dependencies=[Depends(_hold_ranch_slot)])
-async def get_proof(context: Context, ranch_id: RanchId, subject: Subject) -> Response:
+async def get_proof(
+    context: Context, ranch_id: RanchId, subject: Subject, stimuli: IncludesStimuli = False
+) -> Response:
     """Return the signed proof of an edit, or of a collar, an animal or a herd at a time or over a period."""
     async with context.proof_slots.acquire_node_slot():
-        proof = await _build_proof(context, ranch_id, subject)
+        proof = await _build_proof(context, ranch_id, subject, stimuli)
         return build_download(await asyncio.to_thread(proof.model_dump_json), "application/json")
 
 
@@ -170,10 +200,11 @@ async def get_proof_page(
     ranch_id: RanchId,
     subject: Subject,
     language: Annotated[Language, Depends(_select_language)],
+    stimuli: IncludesStimuli = False,
 ) -> Response:
     """Return the same proof as a printable page."""
     async with context.proof_slots.acquire_node_slot():
-        proof = await _build_proof(context, ranch_id, subject)
+        proof = await _build_proof(context, ranch_id, subject, stimuli)
         return build_download(await asyncio.to_thread(render_page, proof, language), "text/html")
 
 

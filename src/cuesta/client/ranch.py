@@ -157,8 +157,8 @@ class RanchClient(PlanOperations):
     def list_collar_keys(self) -> AsyncIterator[CollarKey]:
         return (self._root / "collar-keys").iterate(Page[CollarKey], limit=MAX_PAGE_SIZE)
 
-    async def export_status(self) -> bytes:
-        return await (self._root / "exports" / "status.csv").download()
+    async def export_status(self, *, stolen: bool = False) -> bytes:
+        return await (self._root / "exports" / "status.csv").download(stolen=stolen or None)
 
     async def get_herd(self, herd_id: str) -> Herd:
         return await (self._root / "herds" / herd_id).get(Herd)
@@ -197,9 +197,9 @@ class RanchClient(PlanOperations):
             await asyncio.sleep(POLL_INTERVAL_S)
         yield edit
 
-    async def export_proof(self, subject: ProofSubject) -> bytes:
+    async def export_proof(self, subject: ProofSubject, *, stimuli: bool = False) -> bytes:
         """Return the signed JSON document, which ``cuesta.proof.verification`` checks."""
-        return await (self._root / "proof").download(**subject.model_dump())
+        return await (self._root / "proof").download(stimuli=stimuli or None, **subject.model_dump())
 
     def list_edits(self, *, herd_id: str | None = None) -> AsyncIterator[Edit]:
         """Iterate over the edit history, newest first."""

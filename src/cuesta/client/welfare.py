@@ -11,23 +11,18 @@ from cuesta.schema.welfare import StimulusRecord
 class WelfareClient:
     _root: Resource
 
-    async def get_animal_stimuli(
-        self, name: str, start: date | None = None, end: date | None = None
-    ) -> StimulusRecord:
-        """`name` is a DevEUI or an ear tag."""
-        collar = (self._root / "collars").select_child(name, allows_slash=True)
-        return await (collar / "stimuli").get(StimulusRecord, **_encode_days(start, end))
-
-    async def get_herd_stimuli(
+    async def get_stimuli(
         self,
-        herd_id: str | None,
         start: date | None = None,
         end: date | None = None,
+        *,
+        herd_id: str | None = None,
+        animal: str | None = None,
         limit: int | None = None,
     ) -> StimulusRecord:
-        """A `herd_id` of None selects all herds."""
-        subject = self._root if herd_id is None else self._root / "herds" / herd_id
-        return await (subject / "stimuli").get(StimulusRecord, limit=limit, **_encode_days(start, end))
+        """`animal` is an ear tag or a DevEUI. Without it and `herd_id`, all animals count."""
+        query = {"herd_id": herd_id, "animal": animal, "limit": limit, **_encode_days(start, end)}
+        return await (self._root / "stimuli").get(StimulusRecord, **query)
 
     async def export_stimuli(
         self,

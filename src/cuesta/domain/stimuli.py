@@ -6,7 +6,7 @@ to the collar's own count, whichever readings are lost, repeated or reordered.
 
 from collections.abc import Iterator, Sequence
 from datetime import date, datetime, time, timedelta
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 from zoneinfo import ZoneInfo
 
 from cuesta.protocol.stimulus_records import StimulusReading
@@ -14,6 +14,9 @@ from cuesta.protocol.v3.collar import PULSE_LIMIT, PULSE_PERIOD_S
 from cuesta.protocol.v3.report import CUE_COUNT_MODULUS, PULSE_COUNT_MODULUS
 
 MANY_PULSES_COUNT = 10  # An animal's pulses on one day that raise an alert
+LEARNED_PULSE_RATIO = 0.1  # At most this share of a trained animal's cues is followed by a pulse.
+LEARNING_FACTOR = 0.75  # While an animal learns, that share falls to at most this part of its first value.
+_MIN_LEARNING_DAY_COUNT = 3
 
 
 class Counters(NamedTuple):
@@ -51,6 +54,30 @@ class Day(NamedTuple):
     day: date
     started_at: float
     ended_at: float
+
+
+class Learning(NamedTuple):
+    state: Literal["learned", "learning", "not_learning"]
+    first_pulse_ratio: float
+    latest_pulse_ratio: float
+
+
+def assess_learning(daily_counts: Sequence[tuple[int, int]]) -> Learning | None:
+    """Compare the pulses per cue of the first and the last third of the days that have cues.
+
+    Each of `daily_counts` has a day's cues and pulses. Return None if too few days have cues.
+    """
+    days = [counts for counts in daily_counts if counts[0]]
+    if len(days) < _MIN_LEARNING_DAY_COUNT:
+        return None
+    day_count = len(days) // 3
+    first, latest = (
+        sum(pulse_count for _, pulse_count in part) / sum(cue_count for cue_count, _ in part)
+        for part in (days[:day_count], days[-day_count:])
+    )
+    if latest <= LEARNED_PULSE_RATIO:
+        return Learning("learned", first, latest)
+    return Learning("learning" if latest <= LEARNING_FACTOR * first else "not_learning", first, latest)
 
 
 def get_local_date(timestamp: float, time_zone: ZoneInfo) -> date:

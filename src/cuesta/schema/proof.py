@@ -10,6 +10,7 @@ from pydantic.dataclasses import dataclass
 from cuesta.schema.base import ResponseModel
 from cuesta.schema.edits import EditKind
 from cuesta.schema.features import ProofFeatureKind
+from cuesta.schema.welfare import AnimalStimulusDay
 
 _ENTRY_CONFIG = ConfigDict(json_schema_serialization_defaults_required=True)
 
@@ -169,6 +170,9 @@ class Statement(ResponseModel):
         default=None, description="Set if incidents that ended before this time are missing."
     )
     features: list[ProofFeature] = Field(default=[])
+    stimuli: list[AnimalStimulusDay] | None = Field(
+        default=None, description="If requested, the cues and pulses of each whole day that it touches."
+    )
 
     @property
     def states_incidents(self) -> bool:

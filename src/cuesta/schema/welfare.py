@@ -1,6 +1,7 @@
 """The cues and pulses of animals, by day."""
 
 import datetime as dt
+from typing import Literal
 
 from pydantic import Field
 
@@ -41,8 +42,17 @@ class AnimalStimulusDay(AnimalStimuli):
     counted_until: dt.datetime | None
 
 
+class Learning(ResponseModel):
+    """The pulses per cue, in the first and in the last third of the days that have cues."""
+
+    state: Literal["learned", "learning", "not_learning"]
+    first_pulse_ratio: float
+    latest_pulse_ratio: float
+
+
 class StimulusRecord(ResponseModel):
     items: list[StimulusDay] = Field(description="Each day on which a collar was worn, in order.")
     total: StimulusCounts
+    learning: Learning | None = Field(description="Null unless three days have cues.")
     animals: list[AnimalStimuli] = Field(description="Each animal's total, those with the most pulses first.")
     has_more_animals: bool = Field(description="Whether there are more than `limit`.")

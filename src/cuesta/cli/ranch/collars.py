@@ -32,6 +32,7 @@ ConfirmKeyOption = Annotated[
         "--confirm-key-change", help="Permit changing a registered collar's key. Requires an owner."
     ),
 ]
+StolenOption = Annotated[bool, typer.Option("--stolen", help="Only those marked as stolen.")]
 KeyOption = Annotated[str | None, typer.Option(help="The collar's key: 32 hexadecimal digits.")]
 
 _COLLAR_COLUMNS: Columns[Collar] = {
@@ -58,7 +59,7 @@ async def list_collars(
         bool, typer.Option("--unconfirmed", help="Only those without the due fence.")
     ] = False,
     unreachable: Annotated[bool, typer.Option("--unreachable", help="Only silent or deaf collars.")] = False,
-    stolen: Annotated[bool, typer.Option("--stolen", help="Only those marked as stolen.")] = False,
+    stolen: StolenOption = False,
 ) -> None:
     """List collars with their status, last contact and position."""
     ranch = await session.select_ranch()
@@ -221,10 +222,12 @@ async def rotate_key(session: Session, dev_eui: CollarArgument) -> None:
 @app.command("export")
 @api_command
 async def export_status(
-    session: Session, file: Annotated[Path, typer.Argument(help="The CSV to write.")]
+    session: Session,
+    file: Annotated[Path, typer.Argument(help="The CSV to write.")],
+    stolen: StolenOption = False,
 ) -> None:
     """Write the status of every collar as CSV."""
-    write_output(file, await (await session.select_ranch()).export_status())
+    write_output(file, await (await session.select_ranch()).export_status(stolen=stolen))
     session.print_result({"path": file}, f"Wrote {file}.")
 
 

@@ -27,6 +27,7 @@ from cuesta.protocol.tags import KEY_BYTES
 from cuesta.schema.collars import Position
 from cuesta.schema.notifications import Language
 from cuesta.schema.proof import ProofEdit, ProofIncident, ProofSubject, Statement
+from cuesta.schema.welfare import AnimalStimulusDay
 
 app = typer.Typer()
 
@@ -55,6 +56,7 @@ async def export_proof(
         str | None, typer.Option("--from", metavar="TIME", help="The start of a period.")
     ] = None,
     end: Annotated[str | None, typer.Option("--to", metavar="TIME", help="Its end; by default, now.")] = None,
+    stimuli: Annotated[bool, typer.Option("--stimuli", help="Include each day's cues and pulses.")] = False,
 ) -> None:
     """Write the signed proof of an edit, or of a collar, an animal or a herd at a time or over a period."""
     times = {name: parse_time(text) for name, text in {"at": at, "start": start, "end": end}.items() if text}
@@ -68,7 +70,7 @@ async def export_proof(
         date=date.date() if date else None,
         **times,
     )
-    write_output(file, await (await session.select_ranch()).export_proof(subject))
+    write_output(file, await (await session.select_ranch()).export_proof(subject, stimuli=stimuli))
     session.print_result({"path": file}, f"Wrote {file}.")
 
 
@@ -155,6 +157,16 @@ def _describe_escape(escape: ProofIncident) -> str:
     return f"{text}, and {outcome} at {escape.ended_at:%Y-%m-%d %H:%M %Z}."
 
 
+def _describe_stimuli(days: list[AnimalStimulusDay]) -> str:
+    counted = [day for day in days if day.cue_count is not None]
+    if not counted:
+        return "No cues or pulses were counted: they are unknown."
+    cues = format_count(sum(day.cue_count or 0 for day in counted), "cue")
+    pulses = format_count(sum(day.pulse_count or 0 for day in counted), "pulse")
+    hours = sum(day.unknown_s for day in days) / 3600
+    return f"{cues} and {pulses}. Hours that the counts do not cover: {hours:,.1f}."
+
+
 def _print_statement(statement: Statement, tag_count: int | None) -> None:
     print(f"Valid signature: ranch {statement.ranch_id}, issued {statement.issued_at:%Y-%m-%d %H:%M %Z}.")
     for edit in statement.list_ordered_edits():
@@ -166,6 +178,8 @@ def _print_statement(statement: Statement, tag_count: int | None) -> None:
     for incident in statement.incidents:
         if incident.kind == "escaped":
             print(_describe_escape(incident))
+    if statement.stimuli is not None:
+        print(_describe_stimuli(statement.stimuli))
     for kind, count in Counter(
         incident.kind for incident in statement.incidents if incident.kind != "escaped"
     ).items():

@@ -6,7 +6,6 @@ from typing import Annotated
 
 import typer
 
-from cuesta.cli.common.errors import CommandError
 from cuesta.cli.common.files import write_output
 from cuesta.cli.common.output import print_json, print_table
 from cuesta.cli.common.session import Session, api_command
@@ -39,12 +38,8 @@ async def list_days(
     end: EndOption = None,
 ) -> None:
     """Show the cues and pulses of each day, for the ranch, a herd or an animal."""
-    if herd is not None and animal is not None:
-        raise CommandError("--herd and --animal are mutually exclusive")
-    welfare, days = (await session.select_ranch()).welfare, _convert_days(start, end)
-    record = await (
-        welfare.get_herd_stimuli(herd, *days) if animal is None else welfare.get_animal_stimuli(animal, *days)
-    )
+    welfare = (await session.select_ranch()).welfare
+    record = await welfare.get_stimuli(*_convert_days(start, end), herd_id=herd, animal=animal)
     if session.as_json:
         print_json(record)
         return
@@ -54,6 +49,10 @@ async def list_days(
     ]
     total = "Total", *_format_counts(record.total), ""
     print_table(["Day", *_COUNT_HEADERS, "Animals counted"], [*rows, total] if rows else [])
+    if learning := record.learning:
+        first, latest = learning.first_pulse_ratio, learning.latest_pulse_ratio
+        ratios = f"{first:.0%} of the cues at first, and {latest:.0%} lately"
+        print(f"{learning.state.replace('_', ' ').capitalize()}: a pulse followed {ratios}.")
 
 
 @app.command("animals")
@@ -67,7 +66,7 @@ async def list_animals(
 ) -> None:
     """Show each animal's cues and pulses, those with the most pulses first."""
     welfare = (await session.select_ranch()).welfare
-    record = await welfare.get_herd_stimuli(herd, *_convert_days(start, end), limit)
+    record = await welfare.get_stimuli(*_convert_days(start, end), herd_id=herd, limit=limit)
     if session.as_json:
         print_json(record.animals)
         return

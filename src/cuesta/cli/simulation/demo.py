@@ -15,6 +15,13 @@ from cuesta.simulator.run.options import RunOptions
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.scenario_loading import load_scenario
 
+_INTERACTIVE_OVERRIDES = [
+    "warmup_s=0",
+    "animals.approaches_per_day=12",
+    'collar.firmware_versions=["3.0.1", "3.1.0"]',
+    "collar.weak_battery_fraction=0.01",
+]
+
 
 def run_demo(
     output_directory: Annotated[
@@ -29,7 +36,7 @@ def run_demo(
     ] = 30,
 ) -> None:
     """Run a reduced dawn rush, with a redraw and a killed node, against a new local cluster."""
-    scenario = load_scenario("demo", ["warmup_s=0"] if interactive else [])
+    scenario = load_scenario("demo", _INTERACTIVE_OVERRIDES if interactive else [])
     with translate_simulator_errors():
         if interactive:
             with contextlib.suppress(KeyboardInterrupt):
@@ -42,7 +49,7 @@ def run_demo(
 
 async def _run_interactively(scenario: Scenario, speed: int) -> None:
     stderr.print("Starting the cluster")
-    async with start_interactive_fleet(scenario) as fleet:
+    async with start_interactive_fleet(scenario, load_scenario("demo-records", [])) as fleet:
         cluster = fleet.cluster
         ranch_id = scenario.fleet.list_ranch_ids()[0]
         ranch_token = await fleet.client.select_ranch(ranch_id).create_token("Demo farmer")

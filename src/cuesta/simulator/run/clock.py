@@ -12,7 +12,6 @@ import asyncio
 import heapq
 import itertools
 import time
-from collections import defaultdict
 from collections.abc import Callable, Coroutine
 from math import inf
 from typing import Any
@@ -204,11 +203,13 @@ async def run_in_lockstep(clocks: list[CellClock], max_speed: float) -> None:
     A slow backend lowers the speed. At a fixed speed, its latency would be multiplied by that speed, and
     enqueues would miss their receive windows.
     """
-    end_times_s: defaultdict[CellClock, float] = defaultdict(float)
+    end_times_s: dict[CellClock, float] = {}
     while True:
         limiter = CellLimiter(len(clocks))
         steps = [asyncio.sleep(_LOCKSTEP_INTERVAL_S)]
         for clock in clocks:
-            end_times_s[clock] += max_speed * _LOCKSTEP_INTERVAL_S
+            end_times_s[clock] = (
+                end_times_s.get(clock, clock.synchronize()) + max_speed * _LOCKSTEP_INTERVAL_S
+            )
             steps.append(clock.run_accelerated(end_times_s[clock], limiter, is_finished=lambda: False))
         await run_concurrently(steps)

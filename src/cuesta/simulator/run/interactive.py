@@ -8,8 +8,10 @@ import asyncio
 import contextlib
 import secrets
 import tempfile
+import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable
+from datetime import UTC, datetime
 from pathlib import Path
 from statistics import fmean
 
@@ -24,7 +26,7 @@ from cuesta.schema.edits import EditRequest
 from cuesta.schema.features import FeatureRequest
 from cuesta.simulator.run.access import BackendAccess
 from cuesta.simulator.run.cell_runner import ConnectedCell
-from cuesta.simulator.run.clock import CellClock, run_in_lockstep
+from cuesta.simulator.run.clock import CellClock, CellLimiter, run_in_lockstep
 from cuesta.simulator.run.deployment import configure_cluster
 from cuesta.simulator.run.errors import translate_errors
 from cuesta.simulator.run.farmer import register_ranch
@@ -52,6 +54,7 @@ class InteractiveFleet:
         cluster: LocalCluster,
         cells: dict[str, ConnectedCell],
         node_clock: SharedClock,
+        past_scenario: Scenario | None,
     ) -> None:
         """`cells` is the queue API's table of cells by DevEUI, which this fleet fills."""
         self.cluster = cluster
@@ -59,6 +62,7 @@ class InteractiveFleet:
         self.client = self._access.create_client()
         self._sender = WebhookSender(cluster.webhook_url, self._access, scenario.network_server)
         self._scenario = scenario
+        self._past_scenario = past_scenario
         self._cells = cells
         self._node_clock = node_clock
 
@@ -69,30 +73,47 @@ class InteractiveFleet:
         await self.client.close()
 
     async def register_example_ranches(self) -> None:
-        """Create the scenario's ranches. Its edits become paddocks, and each herd gets its first one."""
-        for layout in build_layout(self._scenario):
+        await self._register_ranches(self._scenario, is_planned=False)
+        if past := self._past_scenario:
+            for ranch_id in past.fleet.only_ranches:
+                self._node_clock.set_time(ranch_id, time.time() - past.animals.duration_s, is_running=False)
+            await self._register_ranches(past, is_planned=True)
+
+    async def _register_ranches(self, scenario: Scenario, *, is_planned: bool) -> None:
+        """The edits become paddocks. Each herd gets its first, and if `is_planned` later the others."""
+        for layout in build_layout(scenario):
             for ranch in layout.ranches:
                 await register_ranch(self.client.select_ranch(ranch.ranch_id), ranch, queue_limit=None)
         paddock_counts: Counter[str] = Counter()
         fenced_herds = set()
-        for edit in plan_edits(self._scenario):
+        for edit in plan_edits(scenario):
             ranch_client = self.client.select_ranch(edit.ranch_id)
             paddock_counts[edit.ranch_id] += 1
             number = paddock_counts[edit.ranch_id]
             request = FeatureRequest(name=f"Paddock {number}", geometry=edit.to_geojson())
             paddock = await ranch_client.put_feature("paddock", f"paddock-{number}", request)
+            move = EditRequest(herd_id=edit.herd_id, paddock_id=paddock.id)
             if (edit.ranch_id, edit.herd_id) not in fenced_herds:
                 fenced_herds.add((edit.ranch_id, edit.herd_id))
-                await ranch_client.save_edit(EditRequest(herd_id=edit.herd_id, paddock_id=paddock.id))
+                await ranch_client.save_edit(move)
+            elif is_planned:
+                activate_at = datetime.fromtimestamp(
+                    self._node_clock.get_time(edit.ranch_id) + edit.at_s, UTC
+                )
+                update = {"activate_at": activate_at, "scheduled_moves": "keep"}
+                await ranch_client.save_edit(move.model_copy(update=update))
 
     async def simulate_collars(self, speed: float, show_message: Callable[[str], None]) -> None:
         """Run until cancelled, at up to `speed` simulated seconds per second."""
         clocks_by_ranch: defaultdict[str, list[CellClock]] = defaultdict(list)
         async with asyncio.TaskGroup() as tasks:
+            for layout in build_layout(self._past_scenario) if self._past_scenario else ():
+                clocks = clocks_by_ranch[layout.ranches[0].ranch_id]
+                tasks.create_task(self._simulate_past(layout, clocks, speed, show_message))
             layouts = build_layout(self._scenario)
             while True:
                 for layout in layouts:
-                    cell = await self._create_cell(layout)
+                    cell = await self._create_cell(self._scenario, layout)
                     ranch_id = layout.ranches[0].ranch_id
                     if ranch_id not in clocks_by_ranch:
                         tasks.create_task(run_in_lockstep(clocks_by_ranch[ranch_id], speed))
@@ -105,7 +126,23 @@ class InteractiveFleet:
                     if (new := await self._lay_out_new_collars(ranch.id))
                 ]
 
-    async def _create_cell(self, layout: CellLayout) -> ConnectedCell:
+    async def _simulate_past(
+        self, layout: CellLayout, clocks: list[CellClock], speed: float, show_message: Callable[[str], None]
+    ) -> None:
+        """Run a ranch at full speed until it reaches the present, and then with `clocks` like the others."""
+        scenario = self._past_scenario
+        assert scenario
+        cell, ranch_id = await self._create_cell(scenario, layout), layout.ranches[0].ranch_id
+        show_message(f"Simulating the past week of {ranch_id}, for the pages of records")
+        await cell.clock.run_accelerated(
+            scenario.animals.duration_s, CellLimiter(1), is_finished=lambda: False
+        )
+        await self.client.select_ranch(ranch_id).set_stolen(layout.ranches[0].herds[0].collars[0].dev_eui)
+        show_message(f"The records of {ranch_id} have reached the present")
+        clocks.append(cell.clock)
+        await run_in_lockstep(clocks, speed)
+
+    async def _create_cell(self, scenario: Scenario, layout: CellLayout) -> ConnectedCell:
         clock = self._node_clock
         epoch = clock.get_time(layout.ranches[0].ranch_id)
 
@@ -115,7 +152,7 @@ class InteractiveFleet:
                 now = max(clock.get_time(ranch.ranch_id), epoch + time_s)
                 clock.set_time(ranch.ranch_id, now, is_running=False)
 
-        radio_cell = Cell(self._scenario, layout, [], self._access.fleet_key, epoch)
+        radio_cell = Cell(scenario, layout, [], self._access.fleet_key, epoch)
         cell = ConnectedCell(radio_cell, layout, self._sender, publish_time)
         self._cells |= dict.fromkeys(cell.ranch_ids, cell)
         return cell
@@ -143,8 +180,13 @@ class InteractiveFleet:
 
 
 @contextlib.asynccontextmanager
-async def start_interactive_fleet(scenario: Scenario) -> AsyncIterator[InteractiveFleet]:
-    """Start a cluster in a temporary directory, with the ranches of `scenario`."""
+async def start_interactive_fleet(
+    scenario: Scenario, past_scenario: Scenario | None = None
+) -> AsyncIterator[InteractiveFleet]:
+    """Start a cluster in a temporary directory, with the ranches of `scenario`.
+
+    The `fleet.only_ranches` of `past_scenario` start its `animals.duration_s` ago, so that they have records.
+    """
     scenario = replace(scenario, warmup_s=0.0)
     cells: dict[str, ConnectedCell] = {}
 
@@ -161,7 +203,7 @@ async def start_interactive_fleet(scenario: Scenario) -> AsyncIterator[Interacti
             LocalCluster(
                 configure_cluster(scenario, _OPTIONS, Path(directory), key, queue_url, {}, clock)
             ) as cluster,
-            contextlib.aclosing(InteractiveFleet(scenario, cluster, cells, clock)) as fleet,
+            contextlib.aclosing(InteractiveFleet(scenario, cluster, cells, clock, past_scenario)) as fleet,
         ):
             await fleet.register_example_ranches()
             yield fleet

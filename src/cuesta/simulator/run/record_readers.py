@@ -26,7 +26,7 @@ async def read_back_records(
     end_times_s = {replacement.old_dev_eui: replacement.at_s for replacement in ranch.replacements}
     listings = []
     for collar in collars:
-        record = await client.welfare.get_animal_stimuli(collar.dev_eui, _FIRST_DAY)
+        record = await client.welfare.get_stimuli(_FIRST_DAY, animal=collar.dev_eui)
         days = [_convert_day(day, epoch) for day in record.items]
         worn_until_s = min(end_times_s.get(collar.dev_eui, inf), end_s)
         listings.append(events.StimulusListing(collar.dev_eui, collar.animal_id, worn_until_s, days))
@@ -37,14 +37,14 @@ async def read_back_records(
         ]
         recorder.write_event(events.TrackListing(time.monotonic(), ranch.ranch_id, collar.dev_eui, points))
     animal_totals = {
-        animal_id: _convert_counts((await client.welfare.get_animal_stimuli(animal_id, _FIRST_DAY)).total)
+        animal_id: _convert_counts((await client.welfare.get_stimuli(_FIRST_DAY, animal=animal_id)).total)
         for animal_id in sorted({collar.animal_id for collar in collars})
     }
     herd_totals = {
-        herd.id: _convert_counts((await client.welfare.get_herd_stimuli(herd.id, _FIRST_DAY)).total)
+        herd.id: _convert_counts((await client.welfare.get_stimuli(_FIRST_DAY, herd_id=herd.id)).total)
         async for herd in client.list_herds()
     }
-    total = _convert_counts((await client.welfare.get_herd_stimuli(None, _FIRST_DAY)).total)
+    total = _convert_counts((await client.welfare.get_stimuli(_FIRST_DAY)).total)
     event_counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
     async for event in client.list_events():
         if event.dev_eui:

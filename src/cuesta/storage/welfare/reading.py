@@ -10,8 +10,7 @@ from cuesta.domain.stimuli import get_local_date, iterate_days
 from cuesta.storage.errors import InvalidInputError
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
-MAX_SUMMARIZED_DAY_COUNT = 4_000_000  # This limit and the next count the days of all animals together.
-MAX_LISTED_DAY_COUNT = 1_000_000
+MAX_SUMMARIZED_DAY_COUNT = 4_000_000  # Of all animals together
 # A row keeps its day when the ranch's time zone changes, and time zones differ by up to 26 hours.
 _MAX_DAY_SHIFT_S = 26 * 3600
 
@@ -127,9 +126,9 @@ async def fetch_summary(
 
 
 async def list_animal_days(
-    ranch: RanchSnapshot, selection: Selection, day_range: DayRange
+    ranch: RanchSnapshot, selection: Selection, day_range: DayRange, max_day_count: int
 ) -> list[AnimalDay]:
-    if not (days := await _list_day_columns(ranch, selection, day_range, MAX_LISTED_DAY_COUNT)):
+    if not (days := await _list_day_columns(ranch, selection, day_range, max_day_count)):
         return []
     rows = await ranch.connection.fetch(_SELECT_ANIMAL_DAYS, ranch.ranch_id, *selection, *days)
     return list(map(AnimalDay._make, rows))

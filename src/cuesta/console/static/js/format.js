@@ -95,6 +95,11 @@ export function formatLocalTime(localTime) {
   return formatDateTime(`${localTime}Z`, { time_zone: "UTC" });
 }
 
+/** `date` is a day of the ranch's time zone, such as "2030-05-01". */
+export function formatDay(date) {
+  return formatInstant(date, { time_zone: "UTC" }, { weekday: "short", day: "numeric", month: "short" });
+}
+
 export function joinDetails(...parts) {
   return parts.filter(Boolean).join(" · ");
 }

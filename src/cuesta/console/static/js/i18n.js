@@ -4,7 +4,7 @@
 export const LANGUAGE_NAMES = { en: "English", es: "Español" };
 const DEFAULT_LOCALES = { en: "en-GB", es: "es-ES" };
 const LANGUAGE_KEY = "cuesta.language";
-const CATALOG_NAMES = ["console", "imports", "land"];
+const CATALOG_NAMES = ["console", "imports", "land", "welfare"];
 const CATALOG_TIMEOUT_MS = 15_000;
 
 const getLanguage = (tag) => tag.split("-")[0];

@@ -82,6 +82,8 @@ export function getDeliveryState(collar) {
 }
 
 export function describeCollar(collar) {
+  if (collar.is_motionless) return translate("Has not moved for four hours");
+  if (collar.is_pulse_limit_reached) return translate("At its pulse limit: the collar gives no more for up to a day");
   // A collar that has its fence can still have a fault, and its probable cause concerns a later move.
   const cause = collar.has_due_fence ? collar.flags[0] : collar.probable_cause;
   return CAUSE_LABELS[cause] ?? DELIVERY_LABELS[getDeliveryState(collar)];

@@ -24,6 +24,13 @@ const ACCESS_ROUTES = {
   "access-log": { tab: "more", view: ["people/log.js", "createAccessLogView"], ...LIST, role: "owner" },
 };
 
+const RECORD_ROUTES = {
+  welfare: { tab: "more", view: ["welfare/welfare.js", "createWelfareView"], ...LIST },
+  "animal-welfare": { tab: "animals", view: ["welfare/welfare.js", "createAnimalWelfareView"], ...LIST },
+  inventory: { tab: "more", view: ["inventory.js", "createRanchInventoryView"], ...LIST },
+  stolen: { tab: "more", view: ["animals/stolen.js", "createStolenView"] },
+};
+
 export const RANCH_ROUTES = {
   herds: { tab: "herds", view: ["herds/herds.js", "createHerdsView"] },
   herd: { tab: "herds", view: ["herds/herd.js", "createHerdView"] },
@@ -55,6 +62,7 @@ export const RANCH_ROUTES = {
   "paddock-import": { tab: "paddocks", view: ["paddock-import.js", "createPaddockImportView"], ...EDITOR },
   ...GATEWAY_ROUTES,
   more: { tab: "more", view: ["more.js", "createRanchMenuView"], ...LIST },
+  ...RECORD_ROUTES,
   notifications: { tab: "more", view: ["ranch/notifications.js", "createNotificationsView"], ...LIST },
   people: { tab: "more", view: ["people/people.js", "createPeopleView"], ...LIST, role: "owner" },
   ...ACCESS_ROUTES,
@@ -75,6 +83,7 @@ export const COOPERATIVE_ROUTES = {
   },
   forecast: { tab: "forecast", view: ["cooperative/forecast.js", "createForecastView"] },
   more: { tab: "more", view: ["more.js", "createCooperativeMenuView"], ...LIST },
+  inventory: { tab: "more", view: ["inventory.js", "createFleetInventoryView"], ...LIST },
   nodes: { tab: "more", view: ["cooperative/nodes.js", "createNodesView"], ...LIST },
   networks: { tab: "more", view: ["cooperative/networks.js", "createNetworksView"], ...LIST },
   network: { tab: "more", view: ["cooperative/networks.js", "createNetworkView"], ...LIST },

@@ -1,4 +1,4 @@
-// The account, and links to the settings of a ranch or of the cooperative.
+// The account, and links to the records and settings of a ranch or of the cooperative.
 
 import { createFacts, createList, createRow, createSection, createStack } from "../components.js";
 import { formatDateTime } from "../format.js";
@@ -11,6 +11,9 @@ import { createIcon } from "../symbols.js";
 const PEOPLE_DETAIL = translate("Invite someone, or end their access");
 // These are the title and the detail of each route's link.
 const LINKS = {
+  welfare: [translate("Welfare"), translate("Cues and pulses, and whether each herd is learning")],
+  inventory: [translate("Collars"), translate("Firmware, batteries and those to replace")],
+  stolen: [translate("Stolen collars"), translate("Where they were last heard")],
   notifications: [translate("Notifications"), translate("Who is told when something is wrong")],
   people: [translate("People"), PEOPLE_DETAIL],
   staff: [translate("Staff"), PEOPLE_DETAIL],
@@ -23,12 +26,12 @@ const LINKS = {
 
 export function createRanchMenuView(context) {
   const ownerRoutes = hasRole(context.session.identity, "owner") ? ["people", "access-log", "track-retention"] : [];
-  return createMenuView(context, ["notifications", ...ownerRoutes]);
+  return createMenuView(context, ["welfare", "inventory", "stolen", "notifications", ...ownerRoutes]);
 }
 
 export function createCooperativeMenuView(context) {
   const managerRoutes = hasRole(context.session.identity, "manager") ? ["notifications", "staff", "access-log"] : [];
-  return createMenuView(context, ["networks", "nodes", ...managerRoutes]);
+  return createMenuView(context, ["inventory", "networks", "nodes", ...managerRoutes]);
 }
 
 function createMenuView({ session, store, buildLink }, routes) {

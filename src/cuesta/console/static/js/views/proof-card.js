@@ -4,7 +4,7 @@ import { createButton, createButtonRow } from "../components.js";
 import { downloadFile } from "../dialogs.js";
 import { createElement } from "../dom.js";
 import { convertToLocalTime } from "../format.js";
-import { createField } from "../forms.js";
+import { createChoice, createField } from "../forms.js";
 import { LANGUAGE, translate } from "../i18n.js";
 
 /** `subject` has the query parameter that selects the herd or the animal called `name`. */
@@ -17,11 +17,13 @@ export function createProofCard({ api, store }, name, subject) {
     required: true,
   });
   const endInput = createElement("input", { type: "datetime-local" });
+  const stimuliChoice = createChoice({ type: "checkbox" }, translate("Include cues and pulses"));
 
   function downloadProof(path, suffix, options = {}) {
     if (!startInput.reportValidity()) return;
     const [start, end] = [startInput.value, endInput.value || null];
-    const query = { ...subject, ...options, ...(start === end ? { at: start } : { start, end }) };
+    const stimuli = stimuliChoice.querySelector("input").checked || null;
+    const query = { ...subject, ...options, stimuli, ...(start === end ? { at: start } : { start, end }) };
     downloadFile(api, [path], `proof-${name}-${start.slice(0, 10)}.${suffix}`, query);
   }
 
@@ -34,6 +36,7 @@ export function createProofCard({ api, store }, name, subject) {
       {},
       createField(translate("From"), startInput),
       createField(translate("Until (empty for now)"), endInput),
+      stimuliChoice,
       createButtonRow(
         createButton(translate("Printable proof"), () =>
           downloadProof("proof.html", "html", { language: LANGUAGE }),

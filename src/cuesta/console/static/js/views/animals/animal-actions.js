@@ -158,3 +158,18 @@ export function confirmRetirement(context, collar) {
     onSaved: () => context.navigate("animals"),
   });
 }
+
+export function confirmTheft(context, collar) {
+  const parameters = { name: getAnimalName(collar), herd: collar.herd_id };
+  reviewInDialog(context, {
+    title: translate("Mark the collar of {name} as stolen", parameters),
+    submitLabel: translate("Mark as stolen"),
+    variant: "danger",
+    buildRequest: () => ({ method: "PUT", path: ["collars", collar.dev_eui, "theft"] }),
+    createDetails: () =>
+      createParagraph(
+        translate("{name} leaves {herd} and gets no more fences. The collar's position is still recorded.", parameters),
+      ),
+    onSaved: () => context.navigate("stolen"),
+  });
+}

@@ -27,6 +27,7 @@ import {
 } from "../../status.js";
 import {
   confirmRetirement,
+  confirmTheft,
   promptForEarTag,
   promptForHerd,
   promptForReplacement,
@@ -73,6 +74,7 @@ export function createAnimalView(context, devEui) {
       createButtonRow(
         createLinkButton(translate("History and proof"), buildLink("animal-history", getAnimalName(collar))),
         createLinkButton(translate("Track"), buildLink("track", collar.dev_eui)),
+        createLinkButton(translate("Welfare"), buildLink("animal-welfare", getAnimalName(collar))),
         context.canEdit && createActions(context, collar),
       ),
       createDeliveryTrace(context, collar, tracePoller),
@@ -102,6 +104,7 @@ function createActions(context, collar) {
     createButton(translate("Correct ear tag"), () => promptForEarTag(context, collar)),
     createButton(translate("Replace collar"), () => promptForReplacement(context, collar)),
     createButton(translate("Retire collar"), () => confirmRetirement(context, collar)),
+    createButton(translate("Mark as stolen"), () => confirmTheft(context, collar)),
   ];
 }
 
@@ -133,5 +136,6 @@ function createAnimalFacts({ store, buildLink }, collar, plan) {
     [translate("Gateway"), gateway?.label ?? collar.gateway_id],
     [translate("Battery"), collar.battery_percent !== null && formatPercent(collar.battery_percent / 100)],
     [translate("Collar"), collar.dev_eui],
+    [translate("Firmware"), collar.protocol && (collar.firmware_version ?? translate("Not reported"))],
   );
 }

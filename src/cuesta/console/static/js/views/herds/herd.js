@@ -55,6 +55,7 @@ export function createHerdView(context, herdId) {
       createButtonRow(
         createLinkButton(translate("Its animals"), buildLink("animals", "all", herd.id)),
         createLinkButton(translate("History and proof"), buildLink("history", herd.id)),
+        createLinkButton(translate("Welfare"), buildLink("welfare", herd.id)),
         canEdit && createActions(context, herd),
       ),
       createAnimalSections(context, herd),

@@ -75,7 +75,7 @@ export function createTrackView(context, devEui) {
     );
   }
 
-  const header = createViewHeader(translate("Track of {name}", { name }), buildLink("animal", devEui));
+  const header = createViewHeader(translate("Track of {name}", { name }), collar ? buildLink("animal", devEui) : buildLink("stolen"));
   return { element: createStack(header, period.element, sliderField, details), update };
 }
 
