@@ -85,7 +85,8 @@ async def print_costs(cluster, duration_s, rate, statement_count, prints_wal):
     initial_wal_counts = await connection.fetchrow(SELECT_WAL_COUNTS)
     initial_cpu_times = measure_cpu_times(cluster, primary)
     await asyncio.sleep(duration_s)
-    cpu_times = measure_cpu_times(cluster, primary) - initial_cpu_times
+    cpu_times = measure_cpu_times(cluster, primary)
+    cpu_times.subtract(initial_cpu_times)  # A session that has ended moves its whole time to its parent.
     wal_counts = await connection.fetchrow(SELECT_WAL_COUNTS)
     uplink_count = rate * duration_s
     cpu_times["store"] = sum(time_s for name, time_s in cpu_times.items() if not name.startswith("backend"))
@@ -137,7 +138,8 @@ def main():
     )
     for phase in report.phases:
         print_phase(phase, duration_s)
-        if console := phase.operations.get("console"):
+        if arguments.consoles:
+            console = phase.operations["console"]
             print(f"consoles: p50 {console.p50_ms} ms, p99 {console.p99_ms} ms")
     print(f"wrong {len(report.violations)}")
 

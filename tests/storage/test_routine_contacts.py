@@ -36,7 +36,6 @@ STATUS_VALUES = {
 }
 # Only the upsert reads these columns, within the statement that writes them.
 SCRATCH_COLUMNS = "dev_eui", "uplink_fingerprint", "previous_settled_version", "straggling_at"
-SCRATCH_COLUMNS += ("routine_parity",)  # This only selects the log.
 
 
 async def forget_versions(connection, dev_eui, now):

@@ -1,6 +1,7 @@
 """What the node supplies to the API."""
 
 import asyncio
+from collections.abc import Callable
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, field, replace
 from functools import partial
@@ -38,6 +39,8 @@ class ApiContext:
     overview_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     release_applier: ReleaseApplier = field(default_factory=ReleaseApplier)
     tasks: BackgroundTasks = field(default_factory=BackgroundTasks)
+    # If set, this has another process renew the overview's summaries that are older than its argument.
+    delegate_renewal: Callable[[float], None] | None = None
 
     def read_ranch(
         self, ranch_id: str, timeout_s: float = TIMEOUT_S, reuses_plans: bool = False

@@ -57,7 +57,10 @@ async def _read_stored_overview(context: ApiContext, limit: int | None, search: 
         ranch_ids = _select_ranches(headings, limit, search)
         details = await overview.fetch_details(connection, ranch_ids)
     max_age_s = max(sum(each.collar_count for each in headings) / _RENEWED_COLLARS_PER_S, _MIN_RENEWAL_AGE_S)
-    context.tasks.start(renew_overviews(context, max_age_s))
+    if context.delegate_renewal:
+        context.delegate_renewal(max_age_s)
+    else:
+        context.tasks.start(renew_overviews(context, max_age_s))
     return _encode_dawn(headings, ranch_count, summarized_at, ranch_ids, details)
 
 

@@ -74,6 +74,7 @@ async def export_status(context: Context, ranch_id: RanchId, stolen: bool = Fals
 
 
 def _build_status_row(record: collar_states.Collar) -> Sequence[object]:
-    values = msgspec.to_builtins(describe_collar(record))
+    values = describe_collar(record)
+    values["last_contact_at"] = msgspec.to_builtins(values["last_contact_at"])
     values |= values["position"] or {}
-    return [values.get(column) for column in _STATUS_COLUMNS]
+    return list(map(values.get, _STATUS_COLUMNS))

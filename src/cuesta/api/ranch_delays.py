@@ -24,7 +24,7 @@ from cuesta.storage.cooperative.summaries import RanchSummary, get_ranch_summari
 
 RENEWAL_INTERVAL_S = 5.0
 # These apply while nobody reads the overview.
-_MAX_IDLE_AGE_S = 900.0
+MAX_IDLE_AGE_S = 900.0
 _MAX_IDLE_EDITED_AGE_S = 180.0
 _BATCH_SIZE = 24
 
@@ -38,7 +38,7 @@ class Heading(Struct, array_like=True, gc=False):
     silent_gateway_ids: list[str]
 
 
-async def renew_overviews(context: ApiContext, max_age_s: float = _MAX_IDLE_AGE_S) -> None:
+async def renew_overviews(context: ApiContext, max_age_s: float = MAX_IDLE_AGE_S) -> None:
     """Renew a large fleet's summaries that are older than `max_age_s`, for up to `RENEWAL_INTERVAL_S`."""
     if context.overview_lock.locked():
         return

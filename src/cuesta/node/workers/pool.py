@@ -47,7 +47,10 @@ class _Request(NamedTuple):
 
 
 class _Worker:
-    def __init__(self, fork_server: ForkServer, node: Node, niceness: int) -> None:
+    def __init__(
+        self, fork_server: ForkServer, node: Node, niceness: int, bulk_worker: "_Worker | None" = None
+    ) -> None:
+        self._bulk_worker = bulk_worker or self
         self.request_counts: Counter[str] = Counter()  # This counts the requests in progress, by ranch.
         self._assigned_at: dict[str, float] = {}  # The key is the ranch id.
         self._fork_server = fork_server
@@ -127,8 +130,13 @@ class _Worker:
     async def prune_status_log(self) -> None:
         await (await self._open_channel()).call("prune_status_log")
 
-    async def renew_overviews(self) -> None:
-        await (await self._open_channel()).call("renew_overviews", self._node.clock.offset_bounds_s)
+    async def renew_overviews(self, max_age_s: float = ranch_delays.MAX_IDLE_AGE_S) -> None:
+        channel = await self._open_channel()
+        await channel.call("renew_overviews", self._node.clock.offset_bounds_s, max_age_s)
+
+    async def delegate_renewal(self, max_age_s: float) -> None:
+        """A renewal computes for seconds, which would delay this worker's edits and the next overview."""
+        await self._bulk_worker.renew_overviews(max_age_s)
 
     async def receive_message(self, request_id: int) -> Message:
         request = self._requests.get(request_id)
@@ -191,6 +199,7 @@ class _Worker:
                     self.send_messages,
                     self.announce_change,
                     self.call_live_view,
+                    self.delegate_renewal,
                 ]
             )
             await asyncio.get_running_loop().create_unix_connection(lambda: channel, sock=connection)
@@ -212,7 +221,7 @@ class WorkerPool:
         self._streamed_at = 0.0
         self._urgent_slots = UrgentSlots()
         self._interactive_workers = [
-            _Worker(fork_server, node, 0) for _ in range(node.settings.api_worker_count)
+            _Worker(fork_server, node, 0, self._bulk_worker) for _ in range(node.settings.api_worker_count)
         ]
         self._edit_workers = list(self._interactive_workers)
         if self._interactive_workers:

@@ -7,6 +7,7 @@ import socket
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, nullcontext, suppress
+from dataclasses import replace
 from functools import partial
 from typing import Any, cast
 
@@ -82,6 +83,8 @@ class ApiWorker:
         self._log_pruner = StatusLogPruner(self._database)
         live_view = cast(LiveView, _RemoteLiveView(self._channel))
         self._app = create_app(self._database, settings, live_view, clock)
+        delegate_renewal = partial(self._channel.start_call, "delegate_renewal")
+        self._app.state.context = replace(self._app.state.context, delegate_renewal=delegate_renewal)
         load_edit_code(self._app)
 
     def run(self, connection: socket.socket) -> None:
@@ -146,10 +149,10 @@ class ApiWorker:
         context: ApiContext = self._app.state.context
         return await context.prediction_processes.predict_cell(cell)
 
-    async def renew_overviews(self, clock_offset_bounds_s: tuple[float, float]) -> None:
+    async def renew_overviews(self, clock_offset_bounds_s: tuple[float, float], max_age_s: float) -> None:
         self._clock.offset_bounds_s = clock_offset_bounds_s
         with suppress(StoreUnavailableError):
-            await ranch_delays.renew_overviews(self._app.state.context)
+            await ranch_delays.renew_overviews(self._app.state.context, max_age_s)
 
     async def handle_request(
         self, request_id: int, scope: Scope, clock_offset_bounds_s: tuple[float, float]

@@ -179,8 +179,10 @@ IS_FENCE_DUE = """coalesce((
 ), false)"""
 _FACT_COUNT = len(CollarFacts._fields)
 _COLUMNS = f"{ANIMAL_FACTS}, {_HAS_TIMED_FACTS}, c.{', '.join(Collar.__struct_fields__[5:])}"
+# A merge join would read, for each page, all contacts that precede it. The change feed needs `xmin`.
 _SELECT_COLLARS = f"""
-    SELECT {FACT_COLUMNS}, {_COLUMNS} FROM collars c LEFT JOIN contacts USING (dev_eui) WHERE c.ranch_id = $1
+    SELECT {FACT_COLUMNS}, {_COLUMNS} FROM collars c {JOIN_CONTACTS.replace("*", "xmin, *")}
+    WHERE c.ranch_id = $1
 """
 _SELECT_COLLARS_AT_TIMES = f"""
     SELECT collar.* FROM unnest($1::text[], $2::float8[]) AS listed (id, now), LATERAL (

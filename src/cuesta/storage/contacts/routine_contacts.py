@@ -12,7 +12,7 @@ from cuesta.domain.status import SILENCE_S
 from cuesta.protocol.records import Contact
 from cuesta.protocol.report import Containment
 from cuesta.storage.collars.animals import AWAITS_UNFENCED_CHECK
-from cuesta.storage.collars.status_log import encode_batch
+from cuesta.storage.collars.status_log import SUSPEND_STATUS_LOG, encode_batch
 from cuesta.storage.connection.database import Database
 from cuesta.storage.escapes.incidents import HAS_UNFENCED_CHANGE
 
@@ -61,9 +61,8 @@ _UPDATE_CONTACTS = f"""
             stored_reported_at = greatest(excluded.reported_at, stored.stored_reported_at),
             battery_percent = coalesce(excluded.battery_percent, stored.battery_percent),
             report_number = coalesce(excluded.report_number, stored.report_number),
-            (gateway_id, uplink_order) = (excluded.gateway_id, excluded.uplink_order),
-            routine_parity = NOT routine_parity
-        FROM (SELECT {_COLUMNS}) AS excluded
+            (gateway_id, uplink_order) = (excluded.gateway_id, excluded.uplink_order)
+        FROM (SELECT {_COLUMNS} WHERE ({SUSPEND_STATUS_LOG}) NOTNULL) AS excluded
         WHERE stored.dev_eui = excluded.dev_eui AND stored.status = excluded.status
             AND {IS_NEWER(is_authenticated="stored.is_authenticated")}
             AND excluded.seen_at > greatest(stored.seen_at, position_at) AND stored.longitude NOTNULL

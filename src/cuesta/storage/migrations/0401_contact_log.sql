@@ -5,17 +5,14 @@ CREATE TABLE contact_log (
 );
 CREATE INDEX ON contact_log (transaction_id);
 
--- Only the statement that writes contact_log inverts this column. Every other update goes to status_log,
--- once for each transaction.
-ALTER TABLE contacts ADD routine_parity boolean NOT NULL DEFAULT false;
-
+-- A row is logged once for each transaction.
 CREATE OR REPLACE TRIGGER log_status AFTER UPDATE ON contacts FOR EACH ROW WHEN (
-    NEW.routine_parity = OLD.routine_parity AND NOT OLD.xmin = pg_current_xact_id()::xid
-    AND current_setting('cuesta.is_restoring', true) IS DISTINCT FROM 'on'
+    current_setting('cuesta.suspends_status_log', true) IS DISTINCT FROM 'on'
+    AND NOT OLD.xmin = pg_current_xact_id()::xid
 ) EXECUTE FUNCTION log_contact_status();
 
 -- A change that raises the collar's revision also raises its ranch's. Packing receipts changes no status.
 CREATE OR REPLACE TRIGGER log_status AFTER UPDATE ON collars FOR EACH ROW WHEN (
     NEW.revision = OLD.revision AND NEW.packed_version = OLD.packed_version
-    AND current_setting('cuesta.is_restoring', true) IS DISTINCT FROM 'on'
+    AND current_setting('cuesta.suspends_status_log', true) IS DISTINCT FROM 'on'
 ) EXECUTE FUNCTION log_collar_status();
