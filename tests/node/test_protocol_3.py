@@ -3,7 +3,7 @@
 from cuesta.cluster.tasks import wait_until
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.v3.collar import Protocol3Collar
-from tests.support.fences import CENTER, KEY
+from tests.support.fences import CENTER
 from tests.support.node_harness import start_harness
 
 
@@ -11,7 +11,7 @@ async def test_a_collar_is_authenticated_through_a_takeover_and_gets_new_keys(tm
     async with start_harness(tmp_path, node_count=2) as harness:
         await harness.wait_until_healthy()
         collar = await harness.create_collar()
-        firmware = collar.firmware = Protocol3Collar(collar.dev_eui, KEY)
+        firmware = collar.firmware = Protocol3Collar(collar.dev_eui, collar.key)
         owner, standby = collar.list_nodes()
         await collar.confirm_new_edit()
 
@@ -28,7 +28,7 @@ async def test_a_collar_is_authenticated_through_a_takeover_and_gets_new_keys(tm
         await report_until("the animal is contained", lambda: has_containment("contained"))
         async with harness.inject_fault("kill", owner):
             await harness.wait_for_metric(standby, ("cuesta_peer_up", owner.endpoint.address), 0)
-            collar.firmware = Collar(collar.dev_eui, KEY)
+            collar.firmware = Collar(collar.dev_eui, collar.key)
             collar.firmware._write_flash(firmware.flash)
             collar.center = (CENTER[0] + 5000, CENTER[1])
             await wait_until("the webhook succeeds", lambda: is_accepted(collar, standby))
@@ -46,7 +46,7 @@ async def test_a_collar_is_authenticated_through_a_takeover_and_gets_new_keys(tm
         assert (await collar.ranch.rotate_collar_key(collar.dev_eui)).is_key_rotation_pending
         await report_until("the collar uses its new key", has_new_key)
         [keys] = [entry async for entry in collar.ranch.list_collar_keys()]
-        assert (keys.key, keys.former_keys) == (firmware._key.hex(), [KEY.hex()])
+        assert (keys.key, keys.former_keys) == (firmware._key.hex(), [collar.key.hex()])
 
         async def has_signing_key():
             return (await harness.client.get_group_signing_key()).updated_collar_count == 1

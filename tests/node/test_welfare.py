@@ -6,14 +6,14 @@ from cuesta.cluster.tasks import wait_until
 from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.v3.collar import MOTIONLESS_LIMIT_S, PULSE_LIMIT, Protocol3Collar
 from cuesta.schema.collars import CollarReplacement
-from tests.support.fences import CENTER, KEY
+from tests.support.fences import CENTER
 from tests.support.node_harness import UPLINK_INTERVAL_S, start_harness
 
 
 async def create_collar(harness):
     await harness.wait_until_healthy()
     collar = await harness.create_collar()
-    collar.firmware = Protocol3Collar(collar.dev_eui, KEY)
+    collar.firmware = Protocol3Collar(collar.dev_eui, collar.key)
     await collar.confirm_new_edit()
     return collar
 

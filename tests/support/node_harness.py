@@ -19,7 +19,7 @@ from cuesta.service.membership.placement import rank_nodes
 from cuesta.simulator.run.queue_api import serve_queue_api
 from cuesta.simulator.world.messages import QueueResponse
 from tests.support.cluster import connect_database
-from tests.support.fences import CENTER, KEY
+from tests.support.fences import CENTER
 from tests.support.uplinks import encode_uplink_copies
 
 QUEUE_KEY = "queue-key"
@@ -43,7 +43,9 @@ class Harness:
         """Register one collar in a new ranch."""
         collar = ScriptedCollar(self, next(self._ranch_numbers))
         await collar.ranch.put_ranch(RanchRequest(name=collar.ranch_id))
-        registration = CollarRegistration(dev_eui=collar.dev_eui, herd_id="herd", key=KEY.hex(), **fields)
+        registration = CollarRegistration(
+            dev_eui=collar.dev_eui, herd_id="herd", key=collar.key.hex(), **fields
+        )
         await collar.ranch.register_collars([registration])
         return collar
 
@@ -99,7 +101,8 @@ class ScriptedCollar:
         self.dev_eui = f"{number:016X}"
         self.ranch = harness.client.select_ranch(self.ranch_id)
         self.path = f"/v1/webhooks/tts/{self.ranch_id}"
-        self.firmware = Collar(self.dev_eui, KEY)
+        self.key = 2 * bytes.fromhex(self.dev_eui)
+        self.firmware = Collar(self.dev_eui, self.key)
         self.gateway_id = f"gateway-{number}"
         self.center = CENTER
         self.spreading_factor = 7
