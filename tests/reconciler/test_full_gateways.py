@@ -81,8 +81,8 @@ def test_collars_with_small_reports_get_a_lost_set_up_again():
     assert sum(bool(firmware.membership) for firmware in herd.firmwares) >= COLLAR_COUNT - 1
 
 
-@pytest.mark.parametrize(("collar_count", "timeout_s"), [(60, 500), (100, 600)], ids=["1 group", "2 groups"])
-def test_group_frames_resume_after_an_outage_in_mid_transfer(collar_count, timeout_s):
+@pytest.mark.parametrize("collar_count", [60, 100], ids=["1 group", "2 groups"])
+def test_group_frames_resume_after_an_outage_in_mid_transfer(collar_count):
     herd = Herd(f"fleet.collar_count={collar_count}")
     burst_s = find_idle_burst_s(herd.advance(SETTLED_S + 2000), SETTLED_S + 2100)
     herd.advance(burst_s - 50)
@@ -91,7 +91,10 @@ def test_group_frames_resume_after_an_outage_in_mid_transfer(collar_count, timeo
     herd.run.cell.send_multicast_frame = lambda _: False
     herd.advance(burst_s + 200)
     del herd.run.cell.send_multicast_frame
-    herd.advance(burst_s + timeout_s)
+    states = {find_idle_burst_s(herd, burst_s + 200, state): state for state in herd.roster.groups.values()}
+    for resumed_s, state in sorted(states.items()):
+        herd.advance(resumed_s + 90)  # A release has two fragments, and the third round has the receipts.
+        assert all(collar.record.confirmed_version for _, collar in herd.roster.iterate_collars(state))
     assert all(collar.record.confirmed_version for collar in herd.collars)
 
 

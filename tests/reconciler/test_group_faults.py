@@ -80,17 +80,24 @@ def test_members_leave_a_retired_group_although_the_network_refuses_new_sessions
     assert herd.roster.groups
 
 
-def test_members_leave_a_retired_group_although_the_owner_keeps_changing(herd):
+@pytest.mark.parametrize("interval_s", [450, 300], ids=["groups can form", "no group can form"])
+def test_members_leave_a_retired_group_although_the_owner_keeps_changing(herd, interval_s):
+    retired_keys = {state.group.key for state in herd.roster.groups.values()}
+    assert all(firmware.membership.group.key in retired_keys for firmware in herd.firmwares)
     herd.reconciler.groups.update_groups(RanchGroups((), 0))
-    for time_s in range(SETTLED_S + 300, 0, 300):
+    for time_s in range(SETTLED_S + interval_s, 0, interval_s):
         herd.change_owner()
         herd.run.advance(time_s)
-    assert not any(herd.list_labels())
+    groups = [firmware.membership and firmware.membership.group for firmware in herd.firmwares]
+    assert not any(group and group.key in retired_keys for group in groups)
+    assert herd.list_labels() == [group.label if group else 0 for group in groups]
+    assert interval_s == 450 or not any(groups)
 
 
-def test_unicast_delivers_while_no_owner_lasts_long_enough_to_form_groups():
+@pytest.mark.parametrize("interval_s", [450, 300], ids=["groups can form", "no group can form"])
+def test_fence_is_delivered_after_frequent_changes_of_owner(interval_s):
     herd = Herd()
-    for time_s in range(-7000, 0, 300):
+    for time_s in range(-7000, 0, interval_s):
         herd.run.advance(time_s)
         herd.change_owner()
     assert herd.deliver_edit().latency_s.max < 3600

@@ -108,8 +108,8 @@ def record_frames(herd):
     return frames
 
 
-def find_idle_burst_s(herd, earliest_s):
-    schedule = next(iter(herd.roster.groups.values())).group.schedule
+def find_idle_burst_s(herd, earliest_s, state=None):
+    schedule = (state or next(iter(herd.roster.groups.values()))).group.schedule
     round_index = schedule.find_next_round(round(1000 * (EPOCH + earliest_s)))
     return schedule.get_start_ms(round_index + -round_index % ROUNDS_PER_CYCLE) / 1000 - EPOCH
 
