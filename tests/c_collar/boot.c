@@ -12,11 +12,13 @@ void reset_collar(void) {
     clear_ram();
     memset(&flash, 0, sizeof flash);
     memset(&secure_element, 0, sizeof secure_element);
+    announce_groups();
 }
 
 void reboot_collar(void) {
     const Ram previous = ram;
     clear_ram();
+    announce_groups();
     if (!DEFECT(reboot_keeps_epoch)) start_epoch();
     if (DEFECT(reboot_keeps_tag_counter)) ram.tag_counter = previous.tag_counter;
     if (DEFECT(reboot_keeps_receipt_cursor)) ram.last_earlier_version = previous.last_earlier_version;
@@ -51,6 +53,7 @@ void erase_flash(void) {
     int previous_pulse_count = flash.period_pulse_count;
     clear_ram();
     memset(&flash, 0, sizeof flash);
+    announce_groups();
     if (!DEFECT(erase_keeps_epoch)) start_epoch();
     if (DEFECT(erase_keeps_membership)) flash.membership = previous_membership;
     if (DEFECT(erase_keeps_period_pulses)) flash.period_pulse_count = previous_pulse_count;

@@ -69,12 +69,14 @@ bool find_next_burst(int64_t earliest_ms, Burst *burst) {
     if (is_idle && is_hurrying() && !DEFECT(burst_step_ignores_group_hint))
         interval_s = get_hint_interval(ram.group.hint);
     int step = interval_s / 30;
+    bool is_dispersed = ram.group.dispersal_counter && (step == 10 || DEFECT(dispersal_shifts_every_step));
+    int first_round = is_dispersed ? flash.membership.member_index % 10 : 0;
 
     /* The phase, the jitter and the member's slot together delay an uplink by less than two cycles. */
     int64_t round = (earliest_ms - 2 * CYCLE_MS) / ROUND_MS;
     if (DEFECT(skips_burst_in_progress)) round = (earliest_ms - flash.membership.phase_ms) / ROUND_MS;
     for (;; round++) {
-        if ((DEFECT(step_ignores_cycle) ? round : round % 10) % step) continue;
+        if ((DEFECT(step_ignores_cycle) ? round : (round + 10 - first_round) % 10) % step) continue;
         *burst = compute_burst(round);
         if (burst->uplink_ms >= earliest_ms + DEFECT(skips_burst_at_earliest_time)) break;
     }

@@ -205,7 +205,7 @@ typedef struct {
 typedef struct {
     GroupTransfer transfer;
     bool is_heard, has_finished_id;
-    int finished_id, credit, repeat_counter;
+    int finished_id, credit, repeat_counter, dispersal_counter;
     int64_t finished_at;
     Hint hint;
 } GroupState;
@@ -406,6 +406,8 @@ void reset_pending_fields(void);
 void raise_all_counts(void);
 void raise_receipt_counts(void);
 void raise_capabilities_counts(void);
+void announce_groups(void);
+void record_membership_command(void);
 void update_pending_counts(void);
 bool is_pending(Field field);
 bool is_receipt_new(Field receipt_field, Field version_field);

@@ -46,6 +46,7 @@ static bool apply_command(const Command *command) {
     switch (command->kind) {
     case COMMAND_MEMBERSHIP:
         if (command->membership.label || !DEFECT(ignores_command_to_leave)) set_membership(&command->membership);
+        record_membership_command();
         break;
     case COMMAND_PUBLIC_KEY:
         if (DEFECT(keeps_first_public_key) && secure_element.has_public_key) break;

@@ -1,7 +1,7 @@
 /* Group frames, the group transfer with its progress, and the credit. */
 #include "collar.h"
 
-enum { GROUP_TIMEOUT_S = 1800, FAILURE_REPORT_COUNT = 2 };
+enum { GROUP_TIMEOUT_S = 1800, FAILURE_REPORT_COUNT = 2, DISPERSED_REPORT_COUNT = 8 };
 enum { MESSAGE_BUFFER_BYTES = 1024 }; /* A truncated message's body and tags end within this size. */
 
 typedef struct {
@@ -44,6 +44,10 @@ static void repeat_receipt(Hint hint) {
     if (DEFECT(repeated_receipt_starts_acknowledging)) start_acknowledging();
 }
 
+static void start_dispersal(void) {
+    ram.group.dispersal_counter = DISPERSED_REPORT_COUNT - DEFECT(dispersal_count_off_by_one);
+}
+
 static void complete_group_transfer(void) {
     const GroupTransfer transfer = ram.group.transfer;
     uint8_t bytes[MESSAGE_BUFFER_BYTES] = {0};
@@ -53,6 +57,7 @@ static void complete_group_transfer(void) {
     MessageResult result = process_message(bytes, transfer.fragment_count * transfer.fragment_size);
     if (result == MESSAGE_FAILED)
         ram.group.transfer.failure_report_count = FAILURE_REPORT_COUNT + DEFECT(reports_group_failure_three_times);
+    if (result == MESSAGE_FAILED && !DEFECT(failure_starts_no_dispersal)) start_dispersal();
     if (result == MESSAGE_FINISHED || result == MESSAGE_ALREADY_HELD) set_finished_id(transfer.message_id);
     if (result == MESSAGE_FAILED && DEFECT(failed_message_sets_finished_id)) set_finished_id(transfer.message_id);
     if (result == MESSAGE_ALREADY_HELD && !DEFECT(old_message_repeats_no_receipt)) repeat_receipt(ram.group.hint);
@@ -81,6 +86,7 @@ static bool keep_frame(const Frame *frame) {
     memcpy(transfer->fragments[transfer->held_count++], frame->data, frame->size);
     if (!DEFECT(group_timeout_runs_from_first_fragment)) transfer->last_fragment_at = ram.timer;
     ram.group.hint = frame->hint;
+    if (!ram.group.credit && !DEFECT(spent_credit_starts_no_dispersal)) start_dispersal();
     if (DEFECT(group_frame_sets_unicast_hint)) take_hint(frame->hint);
     if (DEFECT(group_frame_discards_unicast_transfer)) ram.fragment_bitmap = 0;
     if (DEFECT(group_frame_restores_credit)) ram.group.credit = MAX_CREDIT;
@@ -161,6 +167,7 @@ void count_group_report(void) {
     else if (DEFECT(credit_is_not_capped)) group->credit++;
     else if (DEFECT(idle_report_restores_all_credit)) group->credit = MAX_CREDIT;
     else if (!DEFECT(credit_never_recovers)) group->credit = MIN(group->credit + 1, MAX_CREDIT);
+    if (group->dispersal_counter) group->dispersal_counter--;
     if (group->repeat_counter) group->repeat_counter--;
     if (group->transfer.failure_report_count) group->transfer.failure_report_count--;
 }

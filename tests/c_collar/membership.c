@@ -37,6 +37,7 @@ void set_membership(const Membership *membership) {
     if (!DEFECT(new_membership_keeps_heard)) ram.group.is_heard = false;
     if (!DEFECT(new_membership_keeps_group_transfer)) ram.group.transfer = (GroupTransfer){0};
     if (!DEFECT(new_membership_keeps_finished_id)) ram.group.has_finished_id = false;
+    if (!DEFECT(new_membership_keeps_dispersal)) ram.group.dispersal_counter = 0;
     if (DEFECT(new_membership_discards_unicast_transfer)) ram.fragment_bitmap = 0;
     if (DEFECT(new_membership_restores_credit)) ram.group.credit = MAX_CREDIT;
 }

@@ -71,6 +71,7 @@ bool accept_body(const Body *body) {
         if (i < due_count || !DEFECT(library_omits_stored_moves)) add_to_library(moves[i].fence);
     if (!fits_plan) return false;
 
+    if (!DEFECT(accepted_body_keeps_dispersal)) ram.group.dispersal_counter = 0;
     int previous_stored_count = flash.stored_count;
     apply_moves(moves, move_count, due_count);
     if (DEFECT(keeps_cancelled_move) && !flash.stored_count) flash.stored_count = previous_stored_count;

@@ -1,7 +1,7 @@
 /* The pending counts and the queue of protocol 3 report fields. */
 #include "collar.h"
 
-enum { CHANGE_COUNT = 3, RECEIPT_COUNT = 6, CAPABILITIES_COUNT = 6 };
+enum { CHANGE_COUNT = 3, RECEIPT_COUNT = 6, CAPABILITIES_COUNT = 6, ANNOUNCEMENT_COUNT = 24 };
 enum { REFRESH_INTERVAL_S = 3600, PULSE_COUNT_MASK = (1 << 14) - 1 };
 
 static const Field BOOT_QUEUE[QUEUE_LENGTH] = {
@@ -31,6 +31,20 @@ void raise_capabilities_counts(void) {
     raise_count(FIELD_AREA, DEFECT(capabilities_request_omits_area) ? 0 : CHANGE_COUNT);
 }
 
+/* Call after each boot, once the flash has its content. */
+void announce_groups(void) {
+    if ((capabilities.has_groups || DEFECT(announces_without_groups)) &&
+        (!flash.membership.label || DEFECT(member_announces_groups)))
+        raise_count(FIELD_CAPABILITIES, ANNOUNCEMENT_COUNT - DEFECT(announcement_count_off_by_one));
+}
+
+void record_membership_command(void) {
+    PendingFields *pending = &ram.pending;
+    if (!DEFECT(repeated_membership_repeats_no_condition)) pending->last_values[FIELD_CONDITION] = UINT64_MAX;
+    if (!DEFECT(membership_keeps_announcement))
+        pending->counts[FIELD_CAPABILITIES] = MIN(pending->counts[FIELD_CAPABILITIES], CHANGE_COUNT);
+}
+
 bool is_receipt_new(Field receipt_field, Field version_field) {
     return ram.pending.counts[receipt_field] > 3 + DEFECT(repeats_new_receipt_once) &&
            (is_pending(version_field) || DEFECT(repeats_known_receipt));
@@ -55,7 +69,9 @@ static void move_in_queue(Field field, int index) {
 }
 
 void mark_field_sent(Field field) {
-    if (is_pending(field)) ram.pending.counts[field]--;
+    bool is_repeating = ram.group.repeat_counter && (ram.group.credit || DEFECT(receipt_count_is_kept_without_credit));
+    bool is_kept = is_repeating && (field == FIELD_ACTIVE_RECEIPT || field == FIELD_STORED_RECEIPT);
+    if (is_pending(field) && (!is_kept || DEFECT(repeated_receipt_lowers_count))) ram.pending.counts[field]--;
     if (!DEFECT(field_queue_never_rotates)) move_in_queue(field, QUEUE_LENGTH - 1);
 }
 

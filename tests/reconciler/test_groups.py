@@ -17,6 +17,7 @@ from cuesta.protocol.shared_key_groups import build_leave_payload
 from cuesta.protocol.v3.bursts import BURST_SLOT_DURATIONS_MS, MAX_LISTEN_DELAY_MS, ROUNDS_PER_CYCLE
 from cuesta.protocol.v3.collar import Protocol3Collar
 from cuesta.protocol.v3.group_frames import divide_message
+from cuesta.protocol.v3.reporter import ANNOUNCEMENT_REPORT_COUNT
 from cuesta.reconciler.groups.burst_layout import BurstLayout, SlotPlan
 from cuesta.reconciler.groups.demand import GroupDemand
 from cuesta.reconciler.ranch import RanchReconciler
@@ -342,7 +343,7 @@ def test_member_whose_uplink_must_stay_unanswered_gets_no_group_frame():
 def test_receipt_fits_the_slot_of_a_burst(spreading_factor):
     collar = Protocol3Collar("0" * 16, KEY)
     for payload in build_payloads(Assignment(100_000, TRIANGLE), dev_eui=collar.dev_eui):
-        for _ in range(10):
+        for _ in range(ANNOUNCEMENT_REPORT_COUNT):
             collar.build_report((100, 100), 90)  # The details that are pending since boot are sent first.
         collar.receive_downlink(payload, 0)
     airtime_s = compute_uplink_airtime_s(len(collar.build_report((100, 100), 90)), DataRate(spreading_factor))

@@ -40,7 +40,7 @@ async def collar(ranch, request):
 
 async def settle_collar(collar):
     """Report until no field is pending."""
-    await collar.send_reports(count=8 if collar.max_report_bytes > 11 else 90, after_s=30)
+    await collar.send_reports(count=24 if collar.max_report_bytes > 11 else 132, after_s=30)
 
 
 async def restore_database(collar, path):

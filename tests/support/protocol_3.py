@@ -7,6 +7,7 @@ from cuesta.protocol.v3.commands import SetMembership, build_command_payload
 from cuesta.protocol.v3.group_frames import divide_message
 from cuesta.protocol.v3.membership import Group, Membership
 from cuesta.protocol.v3.report_codec import authenticate_report
+from cuesta.protocol.v3.reporter import ANNOUNCEMENT_REPORT_COUNT
 from cuesta.protocol.v3.signatures import derive_signing_key
 
 SIGNING_KEY = derive_signing_key(bytes(range(32)))
@@ -57,5 +58,5 @@ def read_report(collar, position=INSIDE, max_payload_bytes=51, index=0):
 
 
 def settle_collar(collar, position=INSIDE):
-    for _ in range(8):
+    for _ in range(ANNOUNCEMENT_REPORT_COUNT):
         collar.build_report(position, 80)

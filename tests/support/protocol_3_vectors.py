@@ -16,7 +16,12 @@ from cuesta.protocol.fragment import NO_HINT, Fragment, encode_fragment, plan_tr
 from cuesta.protocol.tags import derive_membership_id
 from cuesta.protocol.v3 import commands, group_messages
 from cuesta.protocol.v3.bursts import BurstSchedule
-from cuesta.protocol.v3.group_frames import build_prompt_payload, divide_message
+from cuesta.protocol.v3.group_frames import (
+    GroupFrame,
+    build_prompt_payload,
+    divide_message,
+    encode_group_frame,
+)
 from cuesta.protocol.v3.membership import Group, Membership, encode_membership
 from cuesta.protocol.v3.signatures import SigningKey
 
@@ -69,7 +74,8 @@ def list_steps():
             f"time 0 {NOW}",
             REPORT,
         ],
-        "Without a fence, the idle report is a wide brief.": [REPORT] * 3,
+        "Without a membership, 24 reports have the capabilities.": [REPORT] * 23,
+        "Without a fence, the idle report is a wide brief.": [REPORT],
         "The byte 1 requests the capabilities.": [f"downlink {encode_fragment(request).hex()}", REPORT],
         "A unicast fence is acknowledged with a masked receipt.": [
             format_plan(plan_transfer(Assignment(1, create_fence(200)))),
@@ -108,6 +114,10 @@ def list_steps():
         "In a compact group, the group progress is late and has low power.": [
             *[format_command(NOW + 1, commands.SetMembership(compact)), BURST, REPORT, "power"],
             *[format_first_frame(fifth), BURST, REPORT, "power"],
+        ],
+        "After a failed message, the idle burst is in the member's own round.": [
+            *[f"frame {encode_group_frame(GroupFrame(1, 1, 0, NO_HINT, 0, bytes(4))).hex()}", REPORT, REPORT],
+            BURST,
         ],
         "Commands replace the public key and end the membership.": [
             format_command(NOW + 2, commands.SetPublicKey(SigningKey(bytes(32)).public_key)),

@@ -14,13 +14,19 @@ from cuesta.conformance.group_script import (
 )
 from cuesta.conformance.script import CENTER, Script
 from cuesta.protocol.fence import add_points
-from cuesta.protocol.fragment import HINT_INTERVALS_S, PollHint, plan_due_notice
+from cuesta.protocol.fragment import HINT_INTERVALS_S, NO_HINT, PollHint, plan_due_notice
 from cuesta.protocol.tags import KEY_BYTES
 from cuesta.protocol.v3.bursts import BURST_SLOT_DURATIONS_MS, CYCLE_MS, ROUND_MS
 from cuesta.protocol.v3.commands import SetMembership
-from cuesta.protocol.v3.group_frames import TEST_FRAME_PAYLOAD, build_prompt_payload
-from cuesta.protocol.v3.group_receiver import MAX_CREDIT
+from cuesta.protocol.v3.group_frames import (
+    TEST_FRAME_PAYLOAD,
+    GroupFrame,
+    build_prompt_payload,
+    encode_group_frame,
+)
+from cuesta.protocol.v3.group_receiver import DISPERSED_REPORT_COUNT, MAX_CREDIT
 from cuesta.protocol.v3.membership import MAX_MEMBER_COUNT, SESSION_PERIOD_ROUNDS, TIME_UNIT_MS, Membership
+from cuesta.protocol.v3.reporter import ANNOUNCEMENT_REPORT_COUNT
 
 
 def check_unsupported_membership(script: Script) -> None:
@@ -154,6 +160,46 @@ def check_credit_in_new_group(script: Script) -> None:
         member.send_frames([divide(member.sign_plan(script.plan_fence())).build_payload(0)] * MAX_CREDIT)
 
 
+def check_announcement(script: Script) -> None:
+    """Without a membership, the capabilities stay pending after a boot until a membership command."""
+    script.check_reports(ANNOUNCEMENT_REPORT_COUNT + 2)
+    script.restart()
+    Member(script)
+    script.check_reports(SETTLING_REPORT_COUNT)
+    script.restart()
+    script.check_reports(SETTLING_REPORT_COUNT)
+
+
+def check_repeated_membership(script: Script) -> None:
+    """Each applied membership command makes the condition count as changed."""
+    member = Member(script)
+    for max_bytes in (11, 51):
+        script.check_reports(SETTLING_REPORT_COUNT)
+        script.send_command(SetMembership(member.membership))
+        script.check_reports(8, CENTER, max_bytes)
+
+
+def check_dispersal(script: Script) -> None:
+    """After a failed message or a fragment without credit, idle reports use the member's own round."""
+
+    def send_malformed_message(hint: PollHint = NO_HINT) -> None:
+        member.send_frames([encode_group_frame(GroupFrame(1, 1, 0, hint, 0, bytes(4)))])
+
+    member = Member(script)
+    for interval_s in HINT_INTERVALS_S:
+        send_malformed_message(PollHint(interval_s))
+        for _ in range(DISPERSED_REPORT_COUNT + 1):
+            check_group_state(script)
+    send_malformed_message()
+    script.send_fence(script.draw_fence())
+    for _ in range(3):
+        check_group_state(script)
+    send_malformed_message()
+    member = Member(script)
+    for message_id in range(MAX_CREDIT + 4):
+        member.send_frames([encode_group_frame(GroupFrame(message_id, 3, 0, NO_HINT, 0, b"x"))])
+
+
 def check_end_of_session_period(script: Script) -> None:
     """The frame counters restart with each session period."""
     member = Member(script)
@@ -184,6 +230,9 @@ CASES = [
     check_compact_reports,
     check_low_priority,
     check_credit_in_new_group,
+    check_announcement,
+    check_repeated_membership,
+    check_dispersal,
     check_end_of_session_period,
     check_bursts_with_timed_hint,
 ]

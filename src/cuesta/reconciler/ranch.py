@@ -101,7 +101,12 @@ class RanchReconciler:
         self.group_frames = GroupFrames(settings, gateways, self.downlinks)
         self._dispatcher = Dispatcher(self._server, gateways, self.downlinks)
         self.groups = GroupCoordinator(
-            settings, self._collars, self._dispatcher.backlog, self.group_frames, gateways.table
+            settings,
+            self._collars,
+            self._dispatcher.backlog,
+            self.group_frames,
+            gateways.table,
+            self.link_survey,
         )
         self.estimator = CompletionEstimator(
             settings, self._dispatcher, self.groups, self.link_survey, self._collars

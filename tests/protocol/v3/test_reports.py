@@ -19,7 +19,7 @@ from cuesta.protocol.v3.report_codec import (
     find_area,
     seal_report,
 )
-from cuesta.protocol.v3.reporter import MIN_WHOLE_REPORT_LIMIT_BYTES
+from cuesta.protocol.v3.reporter import ANNOUNCEMENT_REPORT_COUNT, MIN_WHOLE_REPORT_LIMIT_BYTES
 from tests.protocol.strategies import SEEDED
 from tests.support.protocol_3 import (
     INSIDE,
@@ -46,7 +46,7 @@ def create_fenced_collar():
 @SIZE_LIMITS
 def test_idle_report_is_brief_and_refers_to_the_status(max_payload_bytes):
     collar = create_fenced_collar()
-    reports = [read_report(collar, INSIDE, max_payload_bytes) for _ in range(80)]
+    reports = [read_report(collar, INSIDE, max_payload_bytes) for _ in range(130)]
     assert len(collar.build_report(INSIDE, 80, max_payload_bytes)) == 11
     status = collar.get_status()
     assert (reports[-1].format, reports[-1].offset) == (Format.BRIEF, (200, 200))
@@ -98,7 +98,7 @@ def test_counter_is_completed_in_both_directions_and_the_epoch_field_needs_no_kn
         collar.reboot()
     with_epoch = collar.build_report(INSIDE, 80)
     settle_collar(collar)
-    brief, counter = collar.build_report(INSIDE, 80), 100 * 4096 + 9
+    brief, counter = collar.build_report(INSIDE, 80), 100 * 4096 + 1 + ANNOUNCEMENT_REPORT_COUNT
     assert authenticate_report(with_epoch, KEY, DEV_EUI).counter == 100 * 4096
     for distance in (-32_767, 32_767):
         assert authenticate_report(brief, KEY, DEV_EUI, counter + distance).counter == counter

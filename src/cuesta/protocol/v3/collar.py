@@ -10,6 +10,7 @@ from contextlib import suppress
 from msgspec import Struct, structs
 
 from cuesta.protocol.bits import DecodeError
+from cuesta.protocol.bodies import BodyContent
 from cuesta.protocol.capabilities import PROTOCOL_3_CAPABILITIES, Capabilities
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import Point
@@ -166,7 +167,9 @@ class Protocol3Collar(Collar):
         interval_s = self._get_untimed_interval(idle_interval_s, round_s)
         if interval_s == idle_interval_s and self._group_receiver.is_hurrying:
             interval_s = self._group_receiver.hint.interval_s or round_s
-        burst = self.membership.plan_burst(earliest_ms, round(interval_s / round_s))
+        is_dispersed = interval_s == idle_interval_s and self._group_receiver.is_dispersed
+        first_round = self.membership.member_index if is_dispersed else 0
+        burst = self.membership.plan_burst(earliest_ms, round(interval_s / round_s), first_round)
         if self._has_low_priority:
             return structs.replace(burst, uplink_at_ms=burst.uplink_at_ms + LOW_PRIORITY_DELAY_MS)
         return burst
@@ -230,7 +233,12 @@ class Protocol3Collar(Collar):
             max_payload_bytes = min(max_payload_bytes, WIDE_BRIEF_BYTES)
             self.is_low_power |= self.capabilities.timed_hints and self._has_low_priority
         payload = self._protocol_3_reporter.build_payload(
-            state, self._now, max_payload_bytes, self._is_acknowledging, receiver.is_hurrying
+            state,
+            self._now,
+            max_payload_bytes,
+            self._is_acknowledging,
+            receiver.is_hurrying,
+            receiver.is_repeating_receipt,
         )
         receiver.count_report()
         self._sequence += 1
@@ -240,6 +248,8 @@ class Protocol3Collar(Collar):
 
     def _reset_reporter(self) -> None:
         self._protocol_3_reporter = Protocol3Reporter(self._seal_report)
+        if self.capabilities.groups and self.membership is None:
+            self._protocol_3_reporter.announce_groups()
 
     def _seal_report(self, report: Protocol3Report) -> bytes:
         return seal_report(report, self._key, self.dev_eui)
@@ -276,6 +286,7 @@ class Protocol3Collar(Collar):
                 if membership != self.membership:
                     self._group_receiver.forget_group()
                 self.membership = membership
+                self._protocol_3_reporter.record_membership_command()
             case SetPublicKey(public_key):
                 self._update_secure_state(public_key=public_key)
             case SetCollarKey(key):
@@ -292,6 +303,10 @@ class Protocol3Collar(Collar):
                 body = message.body + body[-TAG_BYTES:]
         super()._accept_body(transfer, body)
         self._group_receiver.abandon_transfer(self._now)
+
+    def _accept_content(self, content: BodyContent) -> None:
+        super()._accept_content(content)
+        self._group_receiver.end_dispersal()
 
     def _process_message(self, message: GroupMessage, membership: Membership) -> None:
         """Raise `DecodeError`, and change nothing, if `message` fails."""

@@ -12,6 +12,7 @@ from cuesta.protocol.v3.report import GroupProgress
 GROUP_TIMEOUT_S = 1800
 MAX_CREDIT = 24
 FAILURE_REPORT_COUNT = 2
+DISPERSED_REPORT_COUNT = 8
 
 
 class GroupReceiver:
@@ -24,6 +25,7 @@ class GroupReceiver:
         self._transfer_deadline = 0.0
         self._message_id = 0  # The id of the group transfer, or of the message that has just ended it.
         self._remaining_failure_reports = 0
+        self._remaining_dispersed_reports = 0
         self._finished_id: int | None = None
         self._finished_deadline = 0.0
 
@@ -42,6 +44,11 @@ class GroupReceiver:
         return bool(self._remaining_repetitions and self._credit)
 
     @property
+    def is_dispersed(self) -> bool:
+        """Frames seem forged, so idle reports use a round of their own, in which unicast has a slot."""
+        return self._remaining_dispersed_reports > 0
+
+    @property
     def progress(self) -> GroupProgress | None:
         if self._frames:
             missing_count = next(iter(self._frames.values())).fragment_count - len(self._frames)
@@ -50,6 +57,7 @@ class GroupReceiver:
 
     def forget_group(self) -> None:
         self.has_heard_group = False
+        self.end_dispersal()
         self._frames, self._remaining_failure_reports, self._finished_id = {}, 0, None
 
     def advance_time(self, now: float) -> None:
@@ -75,6 +83,8 @@ class GroupReceiver:
         self._frames[frame.fragment_index] = frame
         self.hint = frame.hint
         self._transfer_deadline = now + GROUP_TIMEOUT_S
+        if not self._credit:
+            self._remaining_dispersed_reports = DISPERSED_REPORT_COUNT
         return True
 
     def pop_complete_message(self) -> bytes | None:
@@ -104,6 +114,10 @@ class GroupReceiver:
 
     def fail(self) -> None:
         self._remaining_failure_reports = FAILURE_REPORT_COUNT
+        self._remaining_dispersed_reports = DISPERSED_REPORT_COUNT
+
+    def end_dispersal(self) -> None:
+        self._remaining_dispersed_reports = 0
 
     def repeat_receipt(self) -> None:
         self._remaining_repetitions = self.hint.acknowledgement_count
@@ -111,6 +125,7 @@ class GroupReceiver:
     def count_report(self) -> None:
         self._credit = self._credit - 1 if self.is_hurrying else min(self._credit + 1, MAX_CREDIT)
         self._remaining_failure_reports = max(0, self._remaining_failure_reports - 1)
+        self._remaining_dispersed_reports = max(0, self._remaining_dispersed_reports - 1)
         self._remaining_repetitions = max(0, self._remaining_repetitions - 1)
 
 

@@ -69,12 +69,15 @@ class Membership(Struct, frozen=True, gc=False):
     group: Group
     member_index: int
 
-    def plan_burst(self, earliest_ms: int, round_step: int) -> Burst:
-        """Return the member's first burst from `earliest_ms`, among every `round_step`-th of each cycle."""
+    def plan_burst(self, earliest_ms: int, round_step: int, first_round: int = 0) -> Burst:
+        """Return the member's first burst from `earliest_ms`, among every `round_step`-th of each cycle.
+
+        The rounds of a cycle count from `first_round`.
+        """
         schedule = self.group.schedule
         slot_offset_ms = schedule.get_slot_offset_ms(self.member_index)
         round_index = schedule.find_next_round(earliest_ms - slot_offset_ms)
-        while round_index % ROUNDS_PER_CYCLE % round_step:
+        while (round_index - first_round) % ROUNDS_PER_CYCLE % round_step:
             round_index += 1
         return Burst(
             uplink_at_ms=schedule.get_start_ms(round_index) + slot_offset_ms,

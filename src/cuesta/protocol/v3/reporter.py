@@ -15,6 +15,7 @@ REFRESH_INTERVAL_S = 3600
 MAX_UNTAGGED_DURATION_S = 600
 CHANGE_REPORT_COUNT = 3  # The collar cannot know which report was heard, so it repeats each change.
 RECEIPT_REPORT_COUNT = CAPABILITIES_REPORT_COUNT = 6
+ANNOUNCEMENT_REPORT_COUNT = 24
 PROMPT_RECEIPT_COUNT = 3  # So many small reports with the receipt of a new version precede all other fields.
 MIN_WHOLE_REPORT_LIMIT_BYTES = 40  # The largest whole report without details and earlier receipts.
 
@@ -41,6 +42,7 @@ class Protocol3Reporter:
         self._reported_escape_count: int | None = 0
         self._untagged_since: float | None = None
         self._was_pending_field_sent = False
+        self._uncounted_fields: tuple[Format, ...] = ()  # The present report leaves their counts as they are.
         self._last_routine_field = Format.POSITION
         self._earlier_receipts = EarlierReceiptRotation()
         self.repeat_all_fields()
@@ -52,6 +54,16 @@ class Protocol3Reporter:
         self._repeat_fields([*_STATUS_FIELDS, Format.AREA], CHANGE_REPORT_COUNT)
         self._repeat_fields([Format.CAPABILITIES], CAPABILITIES_REPORT_COUNT)
 
+    def announce_groups(self) -> None:
+        """Keep the capabilities pending until a membership command shows that the backend knows them."""
+        self._repeat_fields([Format.CAPABILITIES], ANNOUNCEMENT_REPORT_COUNT)
+
+    def record_membership_command(self) -> None:
+        """The condition counts as changed, because the backend repeats a command until it has the label."""
+        self._values.pop(Format.CONDITION, None)
+        if self._pending_counts.get(Format.CAPABILITIES, 0) > CHANGE_REPORT_COUNT:
+            self._pending_counts[Format.CAPABILITIES] = CHANGE_REPORT_COUNT
+
     def repeat_receipts(self) -> None:
         self._repeat_fields(_RECEIPT_FIELDS, RECEIPT_REPORT_COUNT)
 
@@ -62,9 +74,12 @@ class Protocol3Reporter:
         max_payload_bytes: int,
         is_acknowledging: bool,
         is_hurrying: bool,
+        is_repeating_receipt: bool,
     ) -> bytes:
         """`state` has every value but the area. It has both a position and an offset, if both exist."""
         self._update_pending_counts(state, now)
+        # The repetitions are close together, so that they can all be lost for one reason.
+        self._uncounted_fields = _RECEIPT_FIELDS if is_repeating_receipt else ()
         was_pending_field_sent, self._was_pending_field_sent = self._was_pending_field_sent, False
         if max_payload_bytes < MIN_WHOLE_REPORT_LIMIT_BYTES:
             report_format = self._choose_awaited_format(state, now, is_acknowledging, is_hurrying)
@@ -126,7 +141,9 @@ class Protocol3Reporter:
     def _count_fields(self, state: Protocol3Report, fields: list[Format]) -> None:
         """Record that a report has `fields`."""
         for field in fields:
-            if (remaining_count := self._pending_counts.pop(field, 0) - 1) > 0:
+            if (
+                remaining_count := self._pending_counts.pop(field, 0) - (field not in self._uncounted_fields)
+            ) > 0:
                 self._pending_counts[field] = remaining_count
             if field in self._queue:
                 self._queue.remove(field)

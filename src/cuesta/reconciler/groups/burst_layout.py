@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from msgspec import structs
 
+from cuesta.lorawan.airtime import DataRate, compute_uplink_airtime_s
 from cuesta.lorawan.regions import RX2_OFFSET_S
 from cuesta.protocol.v3.bursts import (
     CYCLE_MS,
@@ -22,13 +23,18 @@ from cuesta.protocol.v3.bursts import (
 from cuesta.protocol.v3.membership import MAX_MEMBER_COUNT, SEED_BITS, TIME_UNIT_MS
 from cuesta.reconciler.settings import DeliverySettings
 
-WINDOW_COUNT = 2  # The second window repeats a first fragment through another gateway.
+MIN_WINDOW_COUNT = 2  # The second window repeats a first fragment through another gateway.
+MAX_WINDOW_COUNT = (
+    4  # Members open more windows only on lossy links. A compact burst leaves no time for them.
+)
 WINDOW_SPACING_MS = 1200  # The Things Stack needs more than a second between the frames of one session.
 MIN_CHANNEL_COUNT = 3  # Every region has this many uplink channels.
 MAX_MEMBERS_PER_SLOT = 6  # A gateway has eight demodulators.
 MAX_FRAME_DURATION_MS = 700  # This is the longest airtime of a group frame.
 
 _RX2_TIMEOUT_MS = 400  # An empty RX2 window has closed after this time at any data rate.
+_MAX_WINDOW_SPACING_MS = 2400
+_CLOCK_MARGIN_MS = 20  # The error of a member's clock must not put its last window beyond the limit.
 _SPARE_FACTOR = 1.1  # A burst has room for a few later members, such as replaced collars.
 _MEDIUM_MEMBER_COUNT = 64
 _MIN_PHASE_STEP_MS = 2000
@@ -41,13 +47,16 @@ class SlotPlan(NamedTuple):
     is_compact: bool = False
     is_large: bool = False  # A large group needs fewer frames, but unicast takes longer to replace them.
 
+    @property
+    def window_count(self) -> int:
+        return MIN_WINDOW_COUNT if self.is_compact else MAX_WINDOW_COUNT
+
 
 class BurstLayout:
     def __init__(self, settings: DeliverySettings) -> None:
         # The backend needs a shorter delay's time to see the burst and to submit a frame.
         rx1_delay_s = max(settings.rx1_delay_s, DeliverySettings.rx1_delay_s)
         self._pause_ms = round(1000 * (rx1_delay_s + RX2_OFFSET_S)) + _RX2_TIMEOUT_MS
-        self._max_burst_ms = MAX_LISTEN_DELAY_MS - self._pause_ms - (WINDOW_COUNT - 1) * WINDOW_SPACING_MS
 
     def get_max_member_count(self, plan: SlotPlan) -> int:
         members_per_slot = min(plan.channel_count, MAX_MEMBERS_PER_SLOT)
@@ -61,7 +70,10 @@ class BurstLayout:
         # would hinder unicast, which answers only two uplinks of a slot through one gateway.
         slot_count = self._get_max_slot_count(plan)
         medium_count = min(_MEDIUM_MEMBER_COUNT, MIN_CHANNEL_COUNT * slot_count)
-        members_per_slot = ceil(max(capacity, medium_count) / slot_count)
+        members_per_slot = max(
+            ceil(min(member_count, capacity) / slot_count), round(medium_count / slot_count)
+        )
+        capacity = min(capacity, members_per_slot * slot_count)
         burst_ms = ceil(capacity / members_per_slot) * get_slot_ms(plan.spreading_factor, plan.is_compact)
         return BurstSchedule(
             seed=0,
@@ -70,7 +82,7 @@ class BurstLayout:
             members_per_slot=members_per_slot,
             window_offset_ms=ceil(burst_ms / TIME_UNIT_MS) * TIME_UNIT_MS + self._pause_ms,
             window_spacing_ms=WINDOW_SPACING_MS,
-            window_count=WINDOW_COUNT,
+            window_count=plan.window_count,
             is_compact=plan.is_compact,
         )
 
@@ -121,13 +133,25 @@ class BurstLayout:
         if compute_cost(phase_ms)[0]:
             # With one seed, the same collars would collide in every cycle.
             seed = random.getrandbits(SEED_BITS)
-        return structs.replace(schedule, seed=seed, phase_ms=phase_ms)
+        spacing_ms = self._choose_spacing_ms(schedule, random)
+        return structs.replace(schedule, seed=seed, phase_ms=phase_ms, window_spacing_ms=spacing_ms)
+
+    def _choose_spacing_ms(self, schedule: BurstSchedule, random: Random) -> int:
+        """With equal spacings, the frames of two groups that collide in one window would collide in all.
+
+        A long spacing can cost the first members of a long burst their fourth window.
+        """
+        first_uplink_ms = 1000 * compute_uplink_airtime_s(1, DataRate(schedule.slot_spreading_factor))
+        available_ms = MAX_LISTEN_DELAY_MS + first_uplink_ms - schedule.window_offset_ms - _CLOCK_MARGIN_MS
+        max_spacing_ms = min(int(available_ms / min(schedule.window_count - 1, 2)), _MAX_WINDOW_SPACING_MS)
+        return random.randrange(WINDOW_SPACING_MS, max(max_spacing_ms, WINDOW_SPACING_MS) + 1, TIME_UNIT_MS)
 
     def _build_polling_mask(self, schedule: BurstSchedule, phase_ms: int) -> int:
         return _build_rounds_mask(phase_ms, self._get_burst_ms(schedule))
 
     def _get_max_slot_count(self, plan: SlotPlan) -> int:
-        return max(self._max_burst_ms // get_slot_ms(plan.spreading_factor, plan.is_compact), 0)
+        max_burst_ms = MAX_LISTEN_DELAY_MS - self._pause_ms - (plan.window_count - 1) * WINDOW_SPACING_MS
+        return max(max_burst_ms // get_slot_ms(plan.spreading_factor, plan.is_compact), 0)
 
     def _get_burst_ms(self, schedule: BurstSchedule) -> int:
         return max(schedule.window_offset_ms - self._pause_ms, TIME_UNIT_MS)

@@ -24,6 +24,7 @@ from cuesta.reconciler.groups.messages import can_share_body, estimate_fragment_
 from cuesta.reconciler.groups.roster import CYCLE_S, GroupState, Roster
 from cuesta.reconciler.groups.sender import GroupSender
 from cuesta.reconciler.groups.trials import Trials
+from cuesta.reconciler.links.survey import LinkSurvey
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.transfers.backlog import Backlog
 from cuesta.reconciler.transfers.delivery import Delivery
@@ -54,9 +55,10 @@ class GroupCoordinator:
         backlog: Backlog,
         frames: GroupFrames,
         gateways: GatewayTable,
+        survey: LinkSurvey,
     ) -> None:
         self.roster = Roster(REGIONS[settings.region], collars)
-        self._links = GroupLinks(settings, gateways)
+        self._links = GroupLinks(settings, gateways, survey)
         self.is_supported = True  # The caller clears this flag if the configuration rules out group frames.
         self.wakeup_at = inf
         self._is_configured = settings.group_delivery
@@ -117,7 +119,7 @@ class GroupCoordinator:
                 if self.roster.is_test_due(state := self.roster.get_state(member), now):
                     self._start_sender(state, now)
             elif collar.group_progress and not collar.group_progress.missing_count:
-                self.roster.get_state(member).may_have_forger = True
+                self.roster.get_state(member).record_forgery(now)
         return self._select_setup(collar, now)
 
     def record_setup(self, dev_eui: str, now: float) -> None:
@@ -269,7 +271,8 @@ class GroupCoordinator:
         if not (is_enabled and member.suspended_until <= now < member.uncovered_since + _MAX_UNCOVERED_S):
             return self._enrollment.build_setup(collar, None, now)
         if self.roster.get_state(member).sessions.has_session(now):
-            return self._enrollment.build_setup(collar, member.membership, now)
+            window_count = self._links.count_windows(member.membership.group)
+            return self._enrollment.build_setup(collar, member.membership, now, window_count)
         self._request_maintenance(self._session_retry_at)
         if now >= self._session_retry_at or self.roster.find_joined_member(collar):
             return None

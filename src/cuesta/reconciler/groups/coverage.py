@@ -1,5 +1,6 @@
 """Predicts which collars a gateway's group frame reaches, including collars that it did not hear."""
 
+from bisect import bisect
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
@@ -15,7 +16,8 @@ from cuesta.protocol.v3.membership import Group
 from cuesta.reconciler.airtime.gateway_clock import MIN_TOLERANCE_MS, ClockSample, GatewayClock
 from cuesta.reconciler.airtime.gateways import GatewayTable
 from cuesta.reconciler.collars.state import CollarState
-from cuesta.reconciler.groups.burst_layout import MAX_FRAME_DURATION_MS
+from cuesta.reconciler.groups.burst_layout import MAX_FRAME_DURATION_MS, MIN_WINDOW_COUNT
+from cuesta.reconciler.links.survey import LinkSurvey
 from cuesta.reconciler.links.windows import Window, find_window
 from cuesta.reconciler.settings import DeliverySettings
 
@@ -24,6 +26,10 @@ MIN_COVERED_SUCCESS = 0.5  # A gateway covers a collar if its frames arrive with
 MIN_MARGIN_DB = 12.0
 
 _FORWARDED = PathRank.FORWARDED
+# Each of these probabilities of losing two frames in a row, if reached, is worth one more window.
+_DOUBLE_LOSS_THRESHOLDS = 0.008, 0.02
+_MIN_SURVEYED_FRAME_COUNT = 100
+
 _MIN_COVERED_FRACTION = 0.95
 _MAX_TIMESTAMP_ERROR_S = 5.0
 _UNHEARD_DEFICIT_DB = 6.0  # A gateway that missed an uplink gets a weaker signal from it than from its peers.
@@ -53,8 +59,9 @@ def list_group_windows(settings: DeliverySettings) -> list[Window]:
 class GroupLinks:
     """Selects the gateways and the data rates that can carry group frames at a given time."""
 
-    def __init__(self, settings: DeliverySettings, gateways: GatewayTable) -> None:
+    def __init__(self, settings: DeliverySettings, gateways: GatewayTable, survey: LinkSurvey) -> None:
         self.gateways = gateways
+        self._survey = survey
         self._windows = list_group_windows(settings)
 
     def select_window(self, collars: Sequence[CollarState]) -> Window:
@@ -73,6 +80,24 @@ class GroupLinks:
         min_count = _MIN_COVERED_FRACTION * max(counts.values(), default=0)
         clocks = (self.get_clock(each) for each, count in counts.items() if count >= min_count)
         return min((clock.required_tolerance_ms for clock in clocks), default=MIN_TOLERANCE_MS)
+
+    def count_windows(self, group: Group) -> int:
+        """Return how many of the group's windows are worth their energy (journal/last-collars.md)."""
+        counts = self._survey.counts
+        frame_count = max(counts.heard_count + counts.lost_count, _MIN_SURVEYED_FRAME_COUNT)
+        # A short survey has seen few runs of losses, so it takes the losses as independent.
+        double_loss = max(
+            (counts.lost_count / frame_count) ** 2, (counts.lost_count - counts.burst_count) / frame_count
+        )
+        return min(
+            MIN_WINDOW_COUNT + bisect(_DOUBLE_LOSS_THRESHOLDS, double_loss), group.schedule.window_count
+        )
+
+    def record_neighbours(self, collars: Sequence[CollarState], now: float) -> None:
+        """Record that the frames of the gateways which hear one group can collide at its members."""
+        gateways = [self.gateways[each] for each in self._list_gateway_ids(collars, now)]
+        for gateway in gateways:
+            gateway.neighbours.update(gateways)
 
     def get_clock(self, gateway_id: str) -> GatewayClock:
         return self.gateways[gateway_id].group_frames.clock

@@ -25,9 +25,12 @@ from cuesta.reconciler.transfers.delivery import Delivery
 
 # Each burst in which a member was not heard multiplies the probability that it listens by this factor.
 UNHEARD_WEIGHT = 0.7
+COMPACT_UNHEARD_WEIGHT = 0.95  # Most reports of a compact group's transfer collide.
+ATTACKED_WEIGHT = 0.15  # The probability that a frame reaches a member beside forged ones.
 UNICAST_LOSS = 0.15  # The probability that a member whose uplink got an answer still opens the group windows.
-MISS_WEIGHT = 0.5  # Each miss beyond MAX_MISS_COUNT multiplies the value of a frame by this factor.
-MAX_PROMPT_COUNT = 2
+MISS_WEIGHT = 0.85  # Each miss beyond MAX_MISS_COUNT multiplies the value of a frame by this factor.
+MAX_PROMPT_COUNT = 2  # This applies to each cycle.
+PROMPTED_ACKNOWLEDGEMENT_COUNT = 4  # Only the members whose receipts were lost send these.
 ACKNOWLEDGEMENT_COUNT = 2  # A repeated receipt costs no downlink, unlike the prompt that it saves.
 TYPICAL_LOSS = 0.1  # The share of frames that are lost although their signal is strong enough.
 MAX_UNICAST_MEMBER_COUNT = 2  # For so few members, unicast is both shorter and cheaper.
@@ -49,10 +52,10 @@ class GroupDemand:
     def __init__(self, state: GroupState, roster: Roster, deliveries: Mapping[str, Delivery]) -> None:
         self._state = state
         self._deliveries = deliveries
+        self._is_compact = state.group.schedule.is_compact
         # On full channels, repeated receipts would collide with more than they recover.
-        is_compact = state.group.schedule.is_compact
-        self._max_prompt_count = 0 if is_compact else MAX_PROMPT_COUNT
-        self._acknowledgement_count = 1 if is_compact else ACKNOWLEDGEMENT_COUNT
+        self._acknowledgement_count = 1 if self._is_compact else ACKNOWLEDGEMENT_COUNT
+        self._unheard_weight = COMPACT_UNHEARD_WEIGHT if self._is_compact else UNHEARD_WEIGHT
         self._messages = GroupMessages(state, roster, deliveries)
         self._transfers: dict[str, MemberTransfer] = {}  # The key is the DevEUI.
 
@@ -78,10 +81,13 @@ class GroupDemand:
         progress, plan = transfer.collar.group_progress, transfer.delivery.body_plan
         message = self._messages.find_message(progress.message_id, plan, round_index) if progress else None
         transfer.apply_report(message)
-        self._state.may_have_forger |= transfer.has_foreign_frames
+        if progress and progress.missing_count and not message:  # The coordinator records each failure.
+            self._state.record_forgery(transfer.collar.uplink_at)
 
     def prefers_unicast(self, transfer: MemberTransfer) -> bool:
-        """Return whether few members await the version, and unicast needs no more rounds than a message."""
+        """Return whether frames are forged, or so few members await the version that unicast is faster."""
+        if self._state.is_attacked(transfer.collar.uplink_at):
+            return True
         if transfer.held_count and not transfer.delivery.has_group_body:
             return False
         version = transfer.delivery.assignment.version
@@ -122,15 +128,14 @@ class GroupDemand:
         self, transfer: MemberTransfer, message: OutgoingMessage, probability: float, round_index: int
     ) -> Need:
         probability *= MISS_WEIGHT ** max(transfer.miss_count - MAX_MISS_COUNT, 0)
+        if self._state.is_attacked(transfer.collar.uplink_at):
+            probability *= ATTACKED_WEIGHT
         if self.count_missing_fragments(transfer) > 0:
             return Need(transfer, message, probability, not (transfer.is_polling or transfer.sent_rounds))
         # The member was sent every fragment, and has not been heard since.
         required_count = message.divided.fragment_count - transfer.held_count
-        last_round = max([sorted(transfer.sent_rounds)[required_count - 1], *transfer.prompted_rounds])
-        is_last_report = round_index == last_round + message.acknowledgement_count or (
-            round_index % ROUNDS_PER_CYCLE == 0 and round_index > last_round + message.acknowledgement_count
-        )
-        if is_last_report and len(transfer.prompted_rounds) < self._max_prompt_count:
+        finished_round = sorted(transfer.sent_rounds)[required_count - 1]
+        if self._is_prompt_due(transfer, finished_round + message.acknowledgement_count, round_index):
             return Need(transfer, message, probability, is_idle=True, needs_data=False)
         sent_count = len(transfer.sent_rounds)
         unfinished_probability = sum(
@@ -138,6 +143,22 @@ class GroupDemand:
             for count in range(required_count)
         )
         return Need(transfer, message, probability * unfinished_probability, is_idle=False)
+
+    def _is_prompt_due(self, transfer: MemberTransfer, receipt_round: int, round_index: int) -> bool:
+        """Return whether the round has the member's last report before an idle interval.
+
+        `receipt_round` has the last receipt that needs no prompt. A compact group gets no prompt then,
+        because other groups' transfers still fill the channels and the gateways.
+        """
+        prompted_rounds = transfer.prompted_rounds
+        if len(prompted_rounds) >= MAX_PROMPT_COUNT:
+            return False
+        last_round = (
+            max(prompted_rounds) + PROMPTED_ACKNOWLEDGEMENT_COUNT if prompted_rounds else receipt_round
+        )
+        if round_index == last_round:
+            return bool(prompted_rounds) or not self._is_compact
+        return round_index > last_round and round_index % ROUNDS_PER_CYCLE == 0
 
     def _predict_listening(self, transfer: MemberTransfer, round_index: int) -> float:
         """Return the probability that the member opens the round's windows, and count an unheard burst."""
@@ -156,7 +177,7 @@ class GroupDemand:
         elif not (transfer.sent_rounds or transfer.is_polling):
             return 0.0
         transfer.unheard_count += 1
-        return UNHEARD_WEIGHT**transfer.unheard_count
+        return self._unheard_weight**transfer.unheard_count
 
     def _select_messages(self, transfers: list[MemberTransfer], round_index: int) -> None:
         """A member continues its message. The others join one that is in progress, or get a new one."""

@@ -1,6 +1,7 @@
 """Brings each collar's membership in line with the roster, by unicast set-ups."""
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from cuesta.protocol.shared_key_groups import build_leave_payload
 from cuesta.protocol.v3.commands import SetMembership, build_command_payload
@@ -9,7 +10,7 @@ from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.groups.roster import CYCLE_S
 
 # Loss comes in bursts. After this many failures, the collar is probably deaf or has another key.
-_PROMPT_ATTEMPT_COUNT = 12
+_PROMPT_ATTEMPT_COUNT = 24
 _MAX_RETRY_INTERVAL_S = 86_400.0
 _MAX_UNKNOWN_LABEL_S = 4 * CYCLE_S
 
@@ -24,8 +25,13 @@ class Enrollment:
     def __init__(self) -> None:
         self._attempts: dict[str, _Attempts] = {}
 
-    def build_setup(self, collar: CollarState, membership: Membership | None, now: float) -> bytes | None:
-        """Return the set-up for `membership`; None if the collar has it, or if it is too early to retry."""
+    def build_setup(
+        self, collar: CollarState, membership: Membership | None, now: float, window_count: int = 0
+    ) -> bytes | None:
+        """Return the set-up for `membership`; None if the collar has it, or if it is too early to retry.
+
+        The collar will open the first `window_count` of the group's windows.
+        """
         dev_eui = collar.record.dev_eui
         # A weak link can lose every report of the label. A set-up then makes the collar report its new one.
         is_unknown = not collar.status and collar.duration_without_status_s < _MAX_UNKNOWN_LABEL_S
@@ -43,6 +49,11 @@ class Enrollment:
             return None
         if not collar.is_protocol_3:  # Its group has a shared key.
             return build_leave_payload(collar.record.key, dev_eui)
+        if membership:
+            group = replace(
+                membership.group, schedule=replace(membership.group.schedule, window_count=window_count)
+            )
+            membership = replace(membership, group=group)
         counter = collar.take_command_counter(now)
         return build_command_payload(collar.record.key, dev_eui, counter, SetMembership(membership))
 

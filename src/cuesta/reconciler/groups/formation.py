@@ -114,7 +114,7 @@ class Formation:
         """
         members = list(self._roster.iterate_collars(state))
         digests = state.record.key_digests
-        return (state.may_have_forger and len(members) < len(state.members)) or any(
+        return (bool(state.forgery_times) and len(members) < len(state.members)) or any(
             compute_key_digest(collar.record.key) != digests[member.membership.member_index]
             for member, collar in members
         )

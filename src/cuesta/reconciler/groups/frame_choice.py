@@ -8,13 +8,13 @@ from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PollHint
 from cuesta.protocol.v3.bursts import ROUND_MS
 from cuesta.protocol.v3.group_frames import FRAGMENT_INDEX_COUNT, build_prompt_payload
 from cuesta.reconciler.groups.coverage import Coverage
-from cuesta.reconciler.groups.demand import TYPICAL_LOSS, Need
+from cuesta.reconciler.groups.demand import PROMPTED_ACKNOWLEDGEMENT_COUNT, TYPICAL_LOSS, Need
 from cuesta.reconciler.groups.messages import OutgoingMessage
 from cuesta.reconciler.groups.roster import CYCLE_S
 
 # The share of frames that are lost on a link that has just lost one. Loss comes in bursts.
 REPEATED_LOSS = 0.4
-LOST_RECEIPT_S = 180.0  # A receipt that is not repeated waits about this long for the next idle report.
+_PROMPT_HINT = PollHint(acknowledgement_count=PROMPTED_ACKNOWLEDGEMENT_COUNT)
 
 
 class FrameChoice(NamedTuple):
@@ -56,14 +56,15 @@ def _iterate_choices(message: OutgoingMessage, needs: list[Need], round_index: i
     fragment_index = (round_index - message.first_round) % FRAGMENT_INDEX_COUNT
     hint = PollHint(acknowledgement_count=message.acknowledgement_count)
     if prompt_needs or message.needs_address:
-        payload = message.divided.build_payload(fragment_index, hint, _build_bitmap(needs))
+        addressed_hint = _PROMPT_HINT if prompt_needs else hint
+        payload = message.divided.build_payload(fragment_index, addressed_hint, _build_bitmap(needs))
         if len(payload) <= MAX_FRAGMENT_BYTES:
             yield FrameChoice(payload, needs)
             return
     if data_needs:
         yield FrameChoice(message.divided.build_payload(fragment_index, hint), data_needs)
     if prompt_needs:
-        payload = build_prompt_payload(message.divided.message_id, _build_bitmap(prompt_needs), hint)
+        payload = build_prompt_payload(message.divided.message_id, _build_bitmap(prompt_needs), _PROMPT_HINT)
         yield FrameChoice(payload, prompt_needs)
 
 
@@ -72,5 +73,4 @@ def _build_bitmap(needs: Sequence[Need]) -> int:
 
 
 def _get_stake_s(need: Need) -> float:
-    idle_s = CYCLE_S if need.needs_data else LOST_RECEIPT_S
-    return need.probability * (idle_s if need.is_idle else ROUND_MS / 1000)
+    return need.probability * (CYCLE_S if need.is_idle else ROUND_MS / 1000)

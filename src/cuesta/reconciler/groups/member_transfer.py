@@ -10,7 +10,8 @@ from cuesta.reconciler.groups.roster import Member
 from cuesta.reconciler.groups.trials import SUSPICIOUS_TEST_COUNT
 from cuesta.reconciler.transfers.delivery import Delivery
 
-# Unicast takes over after this many misses, so no fault of a group can stop a delivery.
+# Unicast takes over after this many misses, so no fault of a group can stop a delivery. For an idle member
+# one miss suffices, because each costs a cycle.
 MAX_MISS_COUNT = 2
 _MAX_RESERVING_MISS_COUNT = 4
 
@@ -43,7 +44,7 @@ class MemberTransfer(Struct, gc=False):
     def needs_unicast(self) -> bool:
         has_missed_tests = len(self.member.failed_gateway_ids) >= SUSPICIOUS_TEST_COUNT
         return (
-            self.miss_count + len(self.refused_rounds) >= MAX_MISS_COUNT
+            self.miss_count + len(self.refused_rounds) >= (MAX_MISS_COUNT if self.is_polling else 1)
             or has_missed_tests
             or not self.may_reserve
         )

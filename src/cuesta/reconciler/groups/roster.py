@@ -16,6 +16,8 @@ from cuesta.reconciler.groups.sessions import GroupSessions
 
 CYCLE_S = CYCLE_MS / 1000
 _TEST_DELAY_S = 2 * CYCLE_S
+_MIN_ATTACK_REPORT_COUNT = 8
+_ATTACK_DURATION_S = 2 * CYCLE_S
 
 
 class Member(Struct, gc=False):
@@ -53,12 +55,21 @@ class GroupState:
     record: GroupRecord
     sessions: GroupSessions
     members: list[Member] = field(default_factory=list)
-    may_have_forger: bool = False  # A member has reported a failed message, or one that no node has sent.
+    # The times of the latest reports of a failed message, or of one that no node has sent
+    forgery_times: tuple[float, ...] = ()
     setup_at: float = 0.0  # The time of the latest set-up for one of its members
 
     @property
     def group(self) -> Group:
         return self.record.group
+
+    def record_forgery(self, now: float) -> None:
+        self.forgery_times = (*self.forgery_times, now)[-_MIN_ATTACK_REPORT_COUNT:]
+
+    def is_attacked(self, now: float) -> bool:
+        """A few such reports can also be due to one member's wrong base or public key."""
+        times = self.forgery_times
+        return len(times) == _MIN_ATTACK_REPORT_COUNT and now - times[0] < _ATTACK_DURATION_S
 
 
 class Roster:

@@ -70,6 +70,7 @@ class GroupSender:
         self._held_slot: tuple[str | None, GroupWindow] | None = None  # The latest reservation that was due.
         self._last_frame: _SentFrame | None = None
         self._start_round(now)
+        links.record_neighbours([collar for _, collar in roster.iterate_collars(state)], now)
         # The start of the latest burst in which enough members reported to show which gateways are online.
         idle_round = (self._round_index - 1) // ROUNDS_PER_CYCLE * ROUNDS_PER_CYCLE
         self._large_burst_at = self._schedule.get_start_ms(idle_round) / 1000
@@ -117,7 +118,9 @@ class GroupSender:
             if not transfer.may_reserve or self.demand.prefers_unicast(transfer):
                 continue
             first_round = self._round_index if self._is_polling(transfer) else self._next_idle_round
-            for offset in range(self.demand.count_missing_fragments(transfer)):
+            # An idle member that was sent every fragment needs a prompt.
+            round_count = max(self.demand.count_missing_fragments(transfer), not self._is_polling(transfer))
+            for offset in range(round_count):
                 waiting[first_round + offset, 0].append(transfer.collar)
             if not (transfer.is_polling or transfer.sent_rounds):
                 idle_collars.append(transfer.collar)
@@ -149,7 +152,7 @@ class GroupSender:
         if self._last_frame and self._last_frame.downlink.error:
             self._revert_frame(self._last_frame)
         self._last_frame = None
-        window_index = self._schedule.window_count - 1 - len(self._windows)
+        window_index = self._window_count - 1 - len(self._windows)
         if reservation := self._reservations.pop((self._round_index, window_index), None):
             self._held_slot = reservation.gateway_id, window
             self._frames.cancel_frame(reservation)  # Its capacity is now free for the best gateway's frame.
@@ -170,7 +173,8 @@ class GroupSender:
         self._round_index = self._schedule.find_next_round(
             earliest_window_ms - self._schedule.window_offset_ms
         )
-        self._windows = list(self.state.group.list_windows(self._round_index))
+        self._window_count = self._links.count_windows(self.state.group)
+        self._windows = list(self.state.group.list_windows(self._round_index)[: self._window_count])
 
     def _revert_frame(self, frame: _SentFrame) -> None:
         """Forget a refused frame, so that the next window repeats it, preferably through another gateway."""

@@ -1,11 +1,13 @@
 """Chooses the hint that tells a collar when, and with how much power, to report after a fragment."""
 
+from cuesta.lorawan.duty_cycle import MINUTE_S
 from cuesta.lorawan.sensitivity import GATEWAY_SENSITIVITY_DBM
-from cuesta.protocol.fragment import PollHint
+from cuesta.protocol.fragment import HINT_ACKNOWLEDGEMENT_COUNTS, PollHint
 from cuesta.reconciler.downlinks.answers import Answer
 from cuesta.reconciler.transfers.delivery import Delivery
 
 _ACKNOWLEDGEMENT_COUNT = 2  # A lost acknowledgement costs a whole idle interval.
+_MIN_LEFT_BEHIND_S = 900.0
 _PROMPT_UPLINK_S = 10  # This is just after the receive windows have closed.
 _MIN_PROMPT_SLOT_COUNT = 3  # With fewer free slots, the next fragment would probably have to wait.
 _COLLIDING_FRAMES_PER_UPLINK = 1.08
@@ -21,7 +23,18 @@ def choose_hint(delivery: Delivery, answer: Answer) -> PollHint:
         return PollHint(next_uplink_s=_PROMPT_UPLINK_S if is_timed and has_free_slots else None)
     lowers_power = delivery.accepts_timed_hint and _should_lower_power(answer)
     next_uplink_s = _PROMPT_UPLINK_S if is_timed or lowers_power else None
-    return PollHint(None, _ACKNOWLEDGEMENT_COUNT, next_uplink_s, lowers_power)
+    count = HINT_ACKNOWLEDGEMENT_COUNTS[-1] if _is_left_behind(delivery, answer) else _ACKNOWLEDGEMENT_COUNT
+    return PollHint(None, count, next_uplink_s, lowers_power)
+
+
+def _is_left_behind(delivery: Delivery, answer: Answer) -> bool:
+    """A collar that still waits long after the groups is rarely heard, and competes with few others."""
+    gateway = answer.gateways[0]
+    return (
+        delivery.collar.uplink_at - delivery.queued_at > _MIN_LEFT_BEHIND_S
+        and gateway.schedule.last_group_frame_at > delivery.queued_at
+        and gateway.backlog_s < MINUTE_S
+    )
 
 
 def _should_lower_power(answer: Answer) -> bool:
