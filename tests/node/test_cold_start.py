@@ -39,3 +39,7 @@ def test_the_wait_ends(monkeypatch, collar_count, elapsed_s):
 
 def test_only_a_cold_start_opens_the_port_before_all_standby_copies_are_loaded():
     assert start_node([], ["b"]).standby_load_time_s < start_node(["b"], ["b"]).standby_load_time_s == inf
+
+
+def test_only_a_cold_start_loads_more_ranches_at_a_time():
+    assert start_node([], ["b"]).load_concurrency > start_node(["b"], ["b"]).load_concurrency

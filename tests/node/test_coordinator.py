@@ -24,13 +24,16 @@ class ScriptedPeers:
         self.connections = dict.fromkeys(["b:1", "c:1"])
         self.placement = Placement(1, {key: CellPlacement(key, (owner,)) for key, owner in owners.items()})
         self.busy_ratios = dict.fromkeys(self.connections, 0.3)
-        self.call = AsyncMock(return_value=True)
+        self.load_copies = AsyncMock(side_effect=list)
 
     def get_live_addresses(self):
         return list(self.connections)
 
     def adopt_placement(self, placement):
         self.placement = placement
+
+    async def call(self, address, procedure, ranch_ids, *_):
+        return await self.load_copies(ranch_ids)
 
     def list_owned(self, address):
         return [key for key, cell in self.placement.cells.items() if cell.addresses[0] == address]
@@ -52,7 +55,7 @@ async def start_coordinator(database_url, monkeypatch):
 
     def start(peers):
         reconciler = Mock(collar_count=COUNTS.collar_count, pending_count=0)
-        ranches = Mock(complete_load_count=0, load_copies=peers.call)
+        ranches = Mock(complete_load_count=0, load_copies=peers.load_copies)
         ranches.list_owned = lambda: [
             Mock(ranch_id=key, is_stale=False, webhook_count=25, reconciler=reconciler)
             for key in peers.list_owned("a:1")
@@ -73,18 +76,33 @@ async def start_coordinator(database_url, monkeypatch):
         yield start
 
 
-@pytest.mark.parametrize("answer", [Mock(return_value=False), CallError("timed out")], ids=["no", "none"])
+@pytest.mark.parametrize("answer", [Mock(return_value=[]), CallError("timed out")], ids=["no", "none"])
 async def test_a_cell_moves_only_after_its_target_has_confirmed_the_load(start_coordinator, answer):
     peers = ScriptedPeers({key: ["a:1", "b:1"][index % 2] for index, key in enumerate(RANCH_IDS)})
-    peers.call.side_effect = answer
+    peers.load_copies.side_effect = answer
     run_updates = start_coordinator(peers)
     await run_updates(10)
     assert [cell.addresses[1:] for cell in peers.placement.cells.values()].count(("c:1",)) == 1
     await run_updates(60)
     assert peers.list_owned("c:1") == []
-    peers.call.side_effect = None
+    peers.load_copies.side_effect = list
     await run_updates(60)
     assert len(peers.list_owned("c:1")) >= 18
+
+
+async def test_a_ranch_joins_a_cell_only_after_its_owner_has_confirmed_the_load(
+    start_coordinator, monkeypatch
+):
+    monkeypatch.setattr(coordinator, "list_neighbours", AsyncMock(return_value=[("ranch-1", "ranch-2")]))
+    peers = ScriptedPeers({key: ["a:1", "b:1", "c:1"][index % 3] for index, key in enumerate(RANCH_IDS)})
+    peers.load_copies.side_effect = Mock(return_value=[])
+    run_updates = start_coordinator(peers)
+    await run_updates(10)
+    assert peers.placement.cells["ranch-2"] == CellPlacement("ranch-2", ("c:1", "b:1"))
+    peers.load_copies.side_effect = list
+    await run_updates(0.5)
+    assert peers.placement.cells["ranch-2"].addresses[0] == "b:1"
+    assert peers.placement.cells["ranch-2"].cell_id == "ranch-1"
 
 
 async def test_a_slow_node_keeps_its_smaller_share_under_the_next_coordinator(start_coordinator):

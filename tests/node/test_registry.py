@@ -1,7 +1,9 @@
 import asyncio
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 from cuesta.node.membership.ownership import Ownership
+from cuesta.node.ranches import registry
 from cuesta.node.ranches.registry import Ranches
 from cuesta.protocol.fence import NO_FENCE, Assignment
 from cuesta.protocol.group_records import RanchGroups
@@ -69,6 +71,33 @@ async def test_a_node_that_has_handed_over_a_ranch_keeps_its_copy(monkeypatch):
         ranches.set_placement(Placement(1, {"north": CellPlacement("north", ("a", "b"))}), live_addresses)
         await ranches.poll_store()
         assert [ranch.revision for ranch in ranches.list_all()] == [1]
+
+
+async def test_webhooks_of_a_large_takeover_wait_only_for_loads_that_can_finish_in_time(monkeypatch):
+    clock = SimpleNamespace(now=1000.0, monotonic=lambda: clock.now)
+    monkeypatch.setattr(registry, "time", clock)
+    may_load = asyncio.Event()
+
+    async def load_ranch(*_):
+        await may_load.wait()
+        clock.now += 0.1
+        return RanchChanges(1, True, [], [], RanchGroups((), 0))
+
+    monkeypatch.setattr(registry, "load_ranch", load_ranch)
+    tasks = BackgroundTasks()
+    ranches = Ranches(Mock(delivery=DeliverySettings()), Mock(), Ownership("a"), tasks, Mock(), Mock())
+    may_load.set()
+    for index in range(100):
+        await ranches.start_load(ranches.activate(str(index)))
+    may_load.clear()
+    ranches.invalidate_all()
+    waits = [tasks.start(ranches.catch_up(ranch)) for ranch in ranches.list_all()]
+    await asyncio.sleep(0)
+    waiting_count = sum(not each.done() for each in waits)
+    assert 18 <= waiting_count <= 24
+    assert sum(ranch.must_catch_up for ranch in ranches.list_all()) == waiting_count
+    assert all(ranch.load_task for ranch in ranches.list_all())
+    await tasks.aclose()
 
 
 async def test_the_load_of_an_edit_passes_the_complete_loads_of_a_takeover(monkeypatch):

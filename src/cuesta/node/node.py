@@ -362,7 +362,8 @@ class Node:
         self._cold_start.begin(placed - {self.settings.node_address}, self.peers.get_live_addresses())
         self.update_owners()
         self._ownership.add_ranches(await list_ranch_ids(self.database))
-        await self.ranches.poll_store(self._cold_start.standby_load_time_s)
+        with self.ranches.use_load_slots(self._cold_start.load_concurrency):
+            await self.ranches.poll_store(self._cold_start.standby_load_time_s)
         await self._registration.exchange_registrations()
         self._cold_start.finish_loading(self.peers.connections, self.ranches.owned_counts[1])
         self.update_owners()

@@ -44,6 +44,15 @@ class Move(NamedTuple):
     collar_count: int
 
 
+class Handover(NamedTuple):
+    """A ranch gets another owner, because its cell moves or because it joins the cell."""
+
+    ranch_id: str
+    cell_id: str
+    source: str
+    target: str
+
+
 class MoveBudget:
     """Bounds the rate of moves, each of which makes the database read its collars twice."""
 
@@ -96,6 +105,30 @@ def apply_moves(
         for cell_id, source, target, _ in moves
     }
     return {ranch_id: moved.get(cell.cell_id, cell) for ranch_id, cell in cells.items()}
+
+
+def list_handovers(
+    placement: Placement, cells: dict[str, CellPlacement], live_addresses: Collection[str]
+) -> list[Handover]:
+    """List the ranches of `placement` whose acting owner differs in `cells`."""
+    planned = Placement(cells=cells)
+    changes = (
+        Handover(key, cell.cell_id, *(each.find_owner(key, live_addresses) for each in (placement, planned)))
+        for key, cell in cells.items()
+        if placement.cells.get(key, cell) != cell
+    )
+    return [each for each in changes if each.source != each.target]
+
+
+def defer_handovers(
+    placement: Placement, handovers: Iterable[Handover], unready_cell_ids: Collection[str]
+) -> dict[str, CellPlacement]:
+    """Return entries that keep the owners of those cells' ranches, with each target as standby."""
+    return {
+        ranch_id: CellPlacement(placement.cells[ranch_id].cell_id, (source, target))
+        for ranch_id, cell_id, source, target in handovers
+        if cell_id in unready_cell_ids
+    }
 
 
 def sum_loads(

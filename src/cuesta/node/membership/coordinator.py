@@ -7,16 +7,19 @@ that both take that role cannot undo each other's changes unseen.
 import asyncio
 import time
 from contextlib import suppress
-from itertools import compress
+from itertools import chain
 
 import msgspec
 from msgspec import Struct
 
 from cuesta.node.membership.balancing import (
+    Handover,
     Load,
     Move,
     MoveBudget,
     apply_moves,
+    defer_handovers,
+    list_handovers,
     place_ranches,
     select_moves,
     sum_loads,
@@ -130,7 +133,7 @@ class Coordinator:
         return LoadReport(duration_s, had_overload_or_pause, counts, busy_ratio, has_loaded_ranches)
 
     async def update_placement(self) -> None:
-        """A cell moves in two steps: its next owner first becomes its standby, and confirms its load."""
+        """A ranch's next owner first becomes its standby, and confirms that it has loaded the ranch."""
         now = time.monotonic()
         own_address = self._ownership.own_address
         live_addresses = {own_address, *self._peers.get_live_addresses()}
@@ -151,28 +154,37 @@ class Coordinator:
         self._is_update_requested = False
         prepared, self._prepared_moves = self._prepared_moves, []
         placement = self._peers.placement  # It precedes the list of ranches, so a missing one is deleted.
-        cells = await self._place_ranches(placement)
-        answers = await asyncio.gather(*(self._is_target_ready(move, cells) for move in prepared))
-        completed = list(compress(prepared, answers))
-        cells = apply_moves(cells, completed, is_complete=True)
+        planned = apply_moves(await self._place_ranches(placement), prepared, is_complete=True)
+        handovers = list_handovers(placement, planned, live_addresses)
+        unready_ids = await self._find_unready_cells(handovers)
+        cells = planned | defer_handovers(placement, handovers, unready_ids)
+        self._is_update_requested |= bool(unready_ids)
         is_expired = now > self._prepared_at + _PREPARATION_TIMEOUT_S
-        waiting = [] if is_expired else [move for move in prepared if move not in completed]
+        waiting = [] if is_expired else [move for move in prepared if move.cell_id in unready_ids]
         moves = waiting or self._select_moves(cells, capacities, now)
         if await self._write_cells(placement, apply_moves(cells, moves, is_complete=False), capacities):
             self._prepared_moves = moves
             if not waiting:
                 self._prepared_at = now
                 self._move_budget.record_moves(moves, now)
-            for move in completed:
-                logger.info("cell_moved", **move._asdict())
+            for move in prepared:
+                if move.cell_id not in unready_ids:
+                    logger.info("cell_moved", **move._asdict())
 
-    async def _is_target_ready(self, move: Move, cells: dict[str, CellPlacement]) -> bool:
-        ranch_ids = [ranch_id for ranch_id, cell in cells.items() if cell.cell_id == move.cell_id]
-        with suppress(CallError, TimeoutError):  # The loads continue, and the next update asks again.
-            if move.target == self._ownership.own_address:
-                return await asyncio.wait_for(self._ranches.load_copies(ranch_ids), LOOKUP_TIMEOUT_S)
-            return await self._peers.call(move.target, COPY_PROCEDURE, ranch_ids, bool, LOOKUP_TIMEOUT_S)
-        return False
+    async def _find_unready_cells(self, handovers: list[Handover]) -> set[str]:
+        """Return the cells with a ranch whose next owner has not confirmed its copy."""
+
+        async def load_copies(target: str) -> list[str]:
+            ranch_ids = [each.ranch_id for each in handovers if each.target == target]
+            if target == self._ownership.own_address:
+                return await self._ranches.load_copies(ranch_ids)
+            with suppress(CallError):
+                return await self._peers.call(target, COPY_PROCEDURE, ranch_ids, list[str], LOOKUP_TIMEOUT_S)
+            return []
+
+        replies = await asyncio.gather(*map(load_copies, {each.target for each in handovers}))
+        loaded_ids = set(chain.from_iterable(replies))
+        return {each.cell_id for each in handovers if each.ranch_id not in loaded_ids}
 
     def _select_moves(
         self, cells: dict[str, CellPlacement], capacities: Capacities, now: float

@@ -7,16 +7,16 @@
 - A peer's heartbeat names the ranches that it has taken over, so this holds after an unnoticed partition too.
 - After a pause, that applies only to the ranches that a peer has used. The others continue from their
   revision.
-- If that reload does not finish within `CATCH_UP_TIMEOUT_S`, the stale copy is used. It holds only fences
-  that the database confirmed, and a collar ignores a version older than its own.
+- If that reload does not or cannot finish within `CATCH_UP_TIMEOUT_S`, the stale copy is used. It holds only
+  fences that the database confirmed, and a collar ignores a version older than its own.
 """
 
 import asyncio
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection, Sequence
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Collection, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from math import inf
 from typing import NamedTuple
@@ -29,7 +29,7 @@ from cuesta.node.commits.contact_backlog import ContactBacklog
 from cuesta.node.commits.position_buffer import PositionBuffer
 from cuesta.node.membership.ownership import Ownership
 from cuesta.node.networks.table import NetworkTable
-from cuesta.node.runtime.ranch_slots import SHARED_SLOT_COUNT, RanchSlots
+from cuesta.node.runtime.ranch_slots import RanchSlots
 from cuesta.protocol.group_records import RanchGroups
 from cuesta.protocol.records import CollarRecord, Contact
 from cuesta.reconciler.airtime.gateways import GatewayTable, RanchGateways
@@ -38,7 +38,7 @@ from cuesta.service.connections.messages import MAX_TAKEOVER_AGE_S, Hints
 from cuesta.service.logs import ThrottledWarning, logger
 from cuesta.service.membership.placement import Placement
 from cuesta.service.networks import Network, build_default_network
-from cuesta.service.overload import CATCH_UP_TIMEOUT_S
+from cuesta.service.overload import CATCH_UP_TIMEOUT_S, LOOKUP_TIMEOUT_S
 from cuesta.service.runtime.clock import SystemClock
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.service.settings import NodeSettings
@@ -56,6 +56,7 @@ POLL_INTERVAL_S = 1.0
 STANDBY_LOAD_TIME_S = 0.25 * POLL_INTERVAL_S
 # A peer with another view of the live nodes can send the uplinks of a ranch that this node does not own.
 UNOWNED_IDLE_TIMEOUT_S = 5.0
+_LOAD_TIME_WEIGHT = 0.05  # The mean duration covers about twenty complete loads.
 
 
 @dataclass(slots=True, eq=False)
@@ -98,8 +99,12 @@ class LoadedRanch:
     @property
     def can_deliver(self) -> bool:
         """Return whether the reconciler is as current as possible, so that it may act without an uplink."""
-        has_given_up = time.monotonic() >= (self.catch_up_deadline or inf)
-        return self.is_active and not self.unapplied_records and (not self.is_stale or has_given_up)
+        return self.is_active and not self.unapplied_records and not self.must_catch_up
+
+    @property
+    def must_catch_up(self) -> bool:
+        """Return whether the ranch is stale, and has no copy whose use is due after `CATCH_UP_TIMEOUT_S`."""
+        return self.is_stale and (self.revision is None or time.monotonic() < (self.catch_up_deadline or inf))
 
     def invalidate(self, needs_complete_load: bool = True) -> None:
         self.is_stale = True
@@ -170,6 +175,8 @@ class Ranches:
         self._handle_change = handle_change
         self._ranches: dict[str, LoadedRanch] = {}
         self._load_slots = RanchSlots()
+        self._loading_ranches: set[LoadedRanch] = set()  # These have a `load_task`.
+        self._mean_load_time_s = 0.0
         self._hints = hints
         self._clock = clock or SystemClock()
         self._pause_check: asyncio.Task[None] | None = None
@@ -197,14 +204,12 @@ class Ranches:
     def is_owned(self, ranch_id: str) -> bool:
         return self._ownership.is_owned(ranch_id)
 
-    async def load_copies(self, ranch_ids: list[str]) -> bool:
-        """Return whether this node now keeps a copy of each ranch, from which it could serve at once."""
-        if not all(map(self._ownership.is_held, ranch_ids)):
-            return False
-        ranches = list(map(self._get_or_add, ranch_ids))
+    async def load_copies(self, ranch_ids: list[str]) -> list[str]:
+        """Return those that this node holds and could serve at once. The loads of the others continue."""
+        ranches = [self._get_or_add(key) for key in ranch_ids if self._ownership.is_held(key)]
         if loads := [each.load_task or self.start_load(each) for each in ranches if each.revision is None]:
-            await asyncio.wait(loads)
-        return all(ranch.revision is not None for ranch in ranches)
+            await asyncio.wait(loads, timeout=LOOKUP_TIMEOUT_S / 2)
+        return [ranch.ranch_id for ranch in ranches if ranch.revision is not None]
 
     def list_watermarks(self) -> list[Watermark]:
         """The result is valid once the present urgent contacts are written."""
@@ -225,17 +230,40 @@ class Ranches:
 
     async def catch_up(self, ranch: LoadedRanch) -> None:
         """Wait until `ranch` is reloaded. Callers share one deadline, so an outage delays them only once."""
+        if ranch.catch_up_deadline is None and self._would_load_late(ranch):
+            ranch.catch_up_deadline = time.monotonic()
+            self.start_load(ranch)
         deadline = ranch.catch_up_deadline = ranch.catch_up_deadline or time.monotonic() + CATCH_UP_TIMEOUT_S
         while ranch.is_stale and (remaining_s := deadline - time.monotonic()) > 0:
             await asyncio.wait(
                 [self._pause_check or ranch.load_task or self.start_load(ranch)], timeout=remaining_s
             )
 
+    def _would_load_late(self, ranch: LoadedRanch) -> bool:
+        """Return whether `ranch` has a copy, and its complete load would queue beyond `CATCH_UP_TIMEOUT_S`.
+
+        A takeover of hundreds of ranches would otherwise hold all their webhooks, and release them at once.
+        """
+        if ranch.revision is None or ranch.load_task or not ranch.needs_complete_load:
+            return False
+        queued_count = sum(each.needs_complete_load for each in self._loading_ranches)
+        return queued_count // self._load_slots.shared_count * self._mean_load_time_s > CATCH_UP_TIMEOUT_S
+
+    @contextmanager
+    def use_load_slots(self, slot_count: int) -> Iterator[None]:
+        usual_slots, self._load_slots = self._load_slots, RanchSlots(slot_count)
+        self._load_slots.failing_ranch_ids = usual_slots.failing_ranch_ids
+        try:
+            yield
+        finally:
+            self._load_slots = usual_slots
+
     def start_load(self, ranch: LoadedRanch) -> asyncio.Task[None]:
         """Return a task that ends after an attempt to load all changes committed before this call."""
         ranch.is_load_requested = True
         if ranch.load_task is None:
             ranch.load_task = self._tasks.start(self._run_requested_loads(ranch))
+            self._loading_ranches.add(ranch)
         return ranch.load_task
 
     async def load_version(self, ranch: LoadedRanch, version: int) -> None:
@@ -360,7 +388,7 @@ class Ranches:
                 load = ranch.load_task or self.start_load(ranch)
                 if ranch_id not in self._load_slots.failing_ranch_ids:
                     loads.add(load)
-                if len(loads) == SHARED_SLOT_COUNT:  # One computes while the other waits for the database.
+                if len(loads) == self._load_slots.shared_count:  # One computes while the others wait.
                     _, loads = await asyncio.wait(loads, return_when=asyncio.FIRST_COMPLETED)
         if loads:
             await asyncio.wait(loads)
@@ -456,11 +484,13 @@ class Ranches:
             self._unload_ranch(ranch.ranch_id)
         finally:
             ranch.load_task = None
+            self._loading_ranches.discard(ranch)
             ranch.written_contacts = {}
 
     async def _load_changes(self, ranch: LoadedRanch) -> None:
         if self._pause_check:
             await asyncio.wait([self._pause_check])
+        started_at = time.monotonic()
         ranch.written_contacts = {}
         invalidation_count = ranch.invalidation_count
         since_revision = 0 if ranch.needs_complete_load else ranch.revision or 0
@@ -480,6 +510,9 @@ class Ranches:
         self._store_changes(ranch, changes, records)
         await self._apply_first_contacts(ranch, changes.first_contacts)
         await self._apply_all_records(ranch)
+        if changes.is_complete:
+            duration_s = min(time.monotonic() - started_at, CATCH_UP_TIMEOUT_S)
+            self._mean_load_time_s += _LOAD_TIME_WEIGHT * (duration_s - self._mean_load_time_s)
         ranch.loaded_version = changes.groups.last_version
         # A load that was in progress at an invalidation may have read its rows before the pause or takeover.
         ranch.is_stale = ranch.invalidation_count != invalidation_count

@@ -10,10 +10,11 @@ SHARED_SLOT_COUNT = 2  # With two slots, one slow ranch does not block the other
 class RanchSlots:
     """Ranches whose latest run failed take turns in one further slot, until a run succeeds."""
 
-    def __init__(self) -> None:
+    def __init__(self, shared_count: int = SHARED_SLOT_COUNT) -> None:
+        self.shared_count = shared_count
         self.failing_ranch_ids: set[str] = set()
-        self._shared_slots = asyncio.Semaphore(SHARED_SLOT_COUNT)
-        self._bulk_turns = asyncio.Semaphore(SHARED_SLOT_COUNT)
+        self._shared_slots = asyncio.Semaphore(shared_count)
+        self._bulk_turns = asyncio.Semaphore(shared_count)
         self._retry_slot = asyncio.Semaphore(1)
 
     @asynccontextmanager

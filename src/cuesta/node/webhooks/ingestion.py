@@ -56,7 +56,8 @@ class Ingestion:
         ranch = self._ranches.activate(ranch_id)
         ranch.record_webhook(started_at)
         if ranch.is_stale:
-            return self._catch_up_and_apply(ranch, event, source, started_at)
+            apply_event = self._catch_up_and_apply if ranch.must_catch_up else self._apply_event
+            return apply_event(ranch, event, source, started_at)
         if ranch.load_task and not ranch.has_collar(event.dev_eui):
             return self._finish_load_and_apply(ranch, event, source, started_at)
         return self._apply_event(ranch, event, source, started_at)
