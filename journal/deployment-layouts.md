@@ -28,4 +28,7 @@ The tests render each kind of host, and each refusal. `python -m benchmarks.prod
 
 `cuesta deploy check` passed on every host after each change, and P1 and P3 held for 7,351 edits. Of 73,137 webhooks, 994 got 503 during the failover, and 353 during the two changes; those were not traced.
 The upgrade from 0.4.2 (`--only upgrade`) passed in the same way, with P1 and P3 held for 5,900 edits. Its 9,569 refused webhooks fall in the partition of the last old host, and in the exclusive migration.
-No deployment with the operator's own PostgreSQL has been installed; only its rendering and its checks were tested.
+
+`--only own-database --collars 6000 --rate 200` installed three hosts on a separate PostgreSQL 18, with `sslmode=verify-full`, a private authority and a role that only owns its database. It needed no change of the product.
+The longest gap between saved edits was 8.1 s for a restart of that server, and 3.5 s for a host's loss of power. P1 and P3 held for 1,618 edits, and 2 of 30,544 webhooks got 503. The server had no standby, which
+`cuesta deploy check` is expected to report. No managed service, and no failover of such a server, was tested.

@@ -60,3 +60,32 @@ In the same test, it moved 26 cells between 10 and 20 s after the slowdown. The 
 On separate machines with three million collars, complete loads then read 743,000 rows in one minute, 15% of the primary's time, and the coordinator spent a fifth of its node on the placement. The nodes' logs were not kept,
 so it is not known whether one slow machine was being relieved or capacities oscillated. Moves now have a budget of 2,000 collars a second unless a node sheds, and no moves are selected while it is spent. With 7,200 ranches
 on 15 nodes, placing them fell from 9.1 to 2.3 ms, and summing their loads from 9.2 to 5.1. The budget's effect on that cluster was not measured.
+
+## Capacities that swung
+
+With [three million collars](three-million-collars-faults.md), 616 moves carried 1,131,000 collars in 810 s. The rules explain four causes, which were not measured one by one:
+
+| Cause | Now |
+|---|---|
+| A capacity returned to 1 within 70 s whenever its node was less than half busy, which is the very state that relief produces, and that of every node at night. | It rises only while the node is 20 points less busy than the median one. Between that and 20 points busier, nothing changes. |
+| A move's target is busy loading, so it became the next slow node. | A report that has a complete load is no evidence, unless the node sheds. Nor is the minute after a failure. |
+| In a backlog some node always sheds first, and shedding lifted the budget of moves. | Shedding is no evidence while the cluster gets over twice its usual rate. |
+| A new coordinator began with equal capacities. | They are stored with the placement. |
+
+| Rejected | Why |
+|---|---|
+| Time a fixed loop on each node, so that there is no feedback | It would miss a machine that is crowded only under load, as most slow ones were. Not built. |
+| No moves while the median node is saturated | That was the first rule, which left a shedding node unrelieved. |
+| Derive the capacities from the stored shares | A new node's empty share would look like a slow one's. |
+
+The next run had about 100 moves in 600 s with five faults, most of them from a machine that lost 45% of its time to its host. It had no backlog.
+
+## Moves that refused webhooks
+
+A move ended one interval after it began, whether or not the target had loaded the cell. The coordinator now asks the target. **Wrong guess:** that this was the only path.
+The next run still logged "is not loaded yet", during its warm-up: a ranch that joins a cell, because of a newly shared gateway, got that cell's owner in one step.
+So the coordinator no longer prepares *moves*. It computes the table that it wants, and defers every change of an acting owner in it until the target confirms.
+
+The same kind had two more members. A node that had handed over its ranches, for a wrong clock or a lost link, released their copies, and got them back unloaded; it now keeps them.
+And a node was live again as soon as it was heard after a partition, seconds before its database connections worked. It cannot decide that itself: on a machine that is cut off, the nodes still hear
+each other, and cannot tell a partition from a database outage. So each ingress and peer decides, from a flag in the status.

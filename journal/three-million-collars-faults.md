@@ -114,7 +114,7 @@ In the third phase, nine requests each took:
 
 ## What stands in the way
 
-None of these is fixed yet.
+[A later run](three-million-collars-recovery.md) follows these up.
 
 1. **The nodes' CPU time.** At 54,000 their main processes were 82% to 99% busy. With consoles, they were 66% to 90% busy at 15,000, so ten nodes could not replace fifteen.
    The survivors' machines then had under one idle core, and nginx's CPU time tripled, probably from consoles that repeated their requests. The first cut-off was easier: it had no consoles, and removed the slowest machine, which had the fewest collars.
