@@ -12,6 +12,7 @@ from cuesta.storage.connection.write_batches import WriteBatch, encode_bytea
 from cuesta.storage.plans.versions import fetch_version_fences
 from cuesta.storage.ranches.transactions import LockedRanch
 from cuesta.storage.risks.holdings import fetch_holdings
+from cuesta.storage.risks.release_holdings import fetch_release_holdings
 
 # For this many pairs of a version and a holding, a thread costs more than the choice of the handovers.
 _MAX_INLINE_PAIR_COUNT = 8
@@ -49,11 +50,17 @@ async def prepare_issue(ranch: LockedRanch, before: PlanState, after: PlanState)
     )
 
 
-async def fetch_affected_holdings(ranch: LockedRanch, issue: Issue) -> Holdings:
-    """Return the holdings of the collars whose versions change. Call this before writing `issue`."""
-    return await fetch_holdings(
-        ranch, [dev_eui for each in issue.cohorts for dev_eui in each.changed_dev_euis]
-    )
+async def fetch_affected_holdings(
+    ranch: LockedRanch, issue: Issue, released_plans: PlanState | None = None
+) -> Holdings:
+    """Return the holdings of the collars whose versions change. Call this before writing `issue`.
+
+    If `issue` is that of a release, `released_plans` are the plans before it.
+    """
+    dev_euis = [dev_eui for each in issue.cohorts for dev_eui in each.changed_dev_euis]
+    if released_plans:
+        return await fetch_release_holdings(ranch, released_plans, dev_euis)
+    return await fetch_holdings(ranch, dev_euis)
 
 
 async def write_handovers(

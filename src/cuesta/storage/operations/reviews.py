@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from itertools import pairwise
 
 import msgspec
+import numpy as np
 
 from cuesta.domain.change_sets import ChangeSet
 from cuesta.risk.warnings import RiskWarning
@@ -71,10 +72,11 @@ def is_reviewed(digest: str, expected_digest: str | None) -> bool:
 
 def _compute_sketch(hashes: Sequence[int]) -> list[int]:
     """Evaluate the product of `x + hash`, modulo `_PRIME`, at x = 1, 2, and so on. No factor is 0."""
-    values = [1] * _MAX_VALUE_COUNT
-    for offset in (each % (_PRIME - _MAX_VALUE_COUNT) for each in hashes):
-        values = [value * factor % _PRIME for factor, value in enumerate(values, offset + 1)]
-    return values
+    values = np.ones(_MAX_VALUE_COUNT, np.uint64)  # The product of two values has at most 64 bits.
+    points = np.arange(1, _MAX_VALUE_COUNT + 1, dtype=np.uint64)
+    for each in hashes:
+        values = values * (points + np.uint64(each % (_PRIME - _MAX_VALUE_COUNT))) % np.uint64(_PRIME)
+    return list(map(int, values))
 
 
 def _parse_sketch(parts: Sequence[str]) -> list[int]:

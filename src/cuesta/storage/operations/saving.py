@@ -79,7 +79,7 @@ async def save_change(
     if _needs_admission(kind, change_set) and not (is_sole_change and fits_queue_bound(ranch, issue)):
         queued_count = await check_queue(ranch, before, issue, is_urgent)
 
-    holdings = await fetch_affected_holdings(ranch, issue)
+    holdings = await fetch_affected_holdings(ranch, issue, before if kind == "release" else None)
     map_revision = ranch.map_revision if is_sole_change else None
     findings = [
         *await assess_operation(ranch, kind, before, after, edits, holdings, map_revision),
