@@ -82,6 +82,16 @@ class EditRequest(_RanchEvent, frozen=True):
     simulated_s: float
     urgent: bool = False
     activate_at_s: float | None = None
+    released_herd_ids: list[str] | None = None  # The staff release an area that has these herds of the ranch.
+
+
+class AreaSelection(_RanchEvent, frozen=True):
+    """The herds that the answer to the release of an area lists: this ranch's, and the number of all."""
+
+    idempotency_key: str
+    herd_ids: list[str]
+    total_count: int
+    expected_total_count: int
 
 
 class SavedEdit(Struct, frozen=True, forbid_unknown_fields=True):
@@ -354,6 +364,7 @@ Event = (
     | Exclusion
     | Retirement
     | EditRequest
+    | AreaSelection
     | EditResponse
     | EditListing
     | OperationsStart

@@ -100,6 +100,7 @@ class RanchHistory:
         self.creation = creation
         self.edits: dict[str, EditHistory] = {}
         self.collars: dict[str, CollarHistory] = {}
+        self.area_selections: list[events.AreaSelection] = []
         self.replays: list[events.Replay] = []
         self.radio_logs: list[events.RadioLog] = []
         self.gateway_logs: list[events.GatewayLog] = []
@@ -161,6 +162,7 @@ class RanchHistory:
                 | events.GatewayLog()
                 | events.HerdRead()
                 | events.ChangeListing()
+                | events.AreaSelection()
             ):
                 self._add_ranch_event(event)
             case events.WelfareReport() | events.PositionReport() | events.TrackListing():
@@ -172,6 +174,8 @@ class RanchHistory:
         match event:
             case events.OperationsStart():
                 self.operations_start = event
+            case events.AreaSelection():
+                self.area_selections.append(event)
             case events.ChangeListing():
                 self.listed_change_ids = event.change_ids
             case events.AnimalListing():
@@ -233,7 +237,9 @@ class RanchHistory:
         if request.idempotency_key in self.edits:
             raise HistoryError(f"idempotency_key {request.idempotency_key} has a second EditRequest")
         edit = self.edits[request.idempotency_key] = EditHistory(request)
-        for herd_id in [request.herd_id] if request.herd_id else self._herd_edits:
+        for herd_id in (
+            [request.herd_id] if request.herd_id else request.released_herd_ids or self._herd_edits
+        ):
             self._herd_edits[herd_id].append(edit)
         for collar in map(self._get_collar, request.dev_euis):
             collar.reassignment_limit += collar.count_scheduled_edits()

@@ -40,6 +40,9 @@ def apply_edit(model: RanchModel, request: EditRequest, response: EditResponse) 
     saved_s = response.simulated_s if response.saved_s is None else response.saved_s
     model = model.advance_time(saved_s)
     key = request.idempotency_key
+    if request.released_herd_ids:
+        herd_ids = tuple(each for each in request.released_herd_ids if each in model.herd_keys)
+        return apply_operation(model, operations.ReleaseHerds(key, herd_ids))
     if request.herd_id is None:
         return apply_operation(model, operations.ReleaseRanch(key))
     edit = operations.SaveEdit(
@@ -72,6 +75,15 @@ def collect_all_shapes(ranch: RanchHistory) -> Shapes:
 
 def check_intent(ranch: RanchHistory) -> Iterator[Violation]:
     """Yield only a ranch's first violation, because the model may differ from the backend from then on."""
+    for selection in ranch.area_selections:
+        request = ranch.edits[selection.idempotency_key].request
+        actual = selection.herd_ids, selection.total_count
+        if actual != (expected := (request.released_herd_ids, selection.expected_total_count)):
+            message = (
+                f"ranch {request.ranch_id}: the area's herds and total are {actual}, but must be {expected}"
+            )
+            yield Violation("P6", message, [request, selection])
+            return
     replay = _Replay(ranch)
     try:
         replay.check_history()

@@ -14,7 +14,15 @@ from cuesta.lorawan.regions import REGIONS, RegionName
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 
 # This is the number of earlier fences that a herd needs, by shape.
-REQUIRED_FENCE_COUNTS = {"new": 0, "rotate": 0, "release": 0, "strip": 1, "redraw": 1, "return": 2}
+REQUIRED_FENCE_COUNTS = {
+    "new": 0,
+    "rotate": 0,
+    "release": 0,
+    "area_release": 0,
+    "strip": 1,
+    "redraw": 1,
+    "return": 2,
+}
 
 DEFAULT_NODE_COUNT = 3
 MAX_NODE_COUNT = 16
@@ -59,6 +67,7 @@ class FleetSettings(_Table, frozen=True):
     ranch_size_sigma: Annotated[float, Meta(ge=0, le=5)] = 0.7
     gateway_allocation: Literal["proportional", "equal"] = "proportional"
     ranches_per_cell: Annotated[int, Meta(ge=1)] = 1
+    adjacent_cells: bool = False
     area_per_gateway_km2: Annotated[float, Meta(gt=0, le=1000)] = 12.5
     herd_size: Annotated[int, Meta(ge=1)] = 110
     herd_radius_m: Annotated[float, Meta(gt=0, le=10_000)] = 300.0
@@ -270,7 +279,8 @@ class EditWave(_Table, frozen=True):
     spread_s: Seconds = 1800.0
     herd_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.5
     candidates: Literal["all", "previous"] = "all"
-    shape: Literal["new", "strip", "return", "rotate", "redraw", "release"] = "new"
+    shape: Literal["new", "strip", "return", "rotate", "redraw", "release", "area_release"] = "new"
+    area_fraction: Annotated[float, Meta(gt=0, le=1)] | None = None
     paddock_count: Annotated[int, Meta(ge=2, le=1000)] = 20
     corner_count: tuple[CornerCount, CornerCount] = (32, 32)
     area_ha: tuple[Hectares, Hectares] = (2.0, 200.0)
@@ -283,10 +293,20 @@ class EditWave(_Table, frozen=True):
     def __post_init__(self) -> None:
         _check_range("corner_count", self.corner_count)
         _check_range("area_ha", self.area_ha)
-        if self.shape == "release" and self.activate_at_s is not None:
-            raise ValueError('shape "release" cannot have activate_at_s, because a release applies at once')
+        if self.is_release and self.activate_at_s is not None:
+            raise ValueError(
+                f'shape "{self.shape}" cannot have activate_at_s, because a release applies at once'
+            )
+        if self.shape == "area_release" and not self.area_fraction:
+            raise ValueError('shape "area_release" requires area_fraction')
+        if self.area_fraction and not (self.is_release and self.repeat_count == 1):
+            raise ValueError('area_fraction requires shape "release" or "area_release", and no repeat_count')
         if self.activate_at_s is not None and self.activate_at_s <= self.start_s + self.spread_s:
             raise ValueError(f"activate_at_s ({self.activate_at_s:g}) must be after start_s + spread_s")
+
+    @property
+    def is_release(self) -> bool:
+        return self.shape in ("release", "area_release")
 
 
 class OperationSettings(_Table, frozen=True):
@@ -376,6 +396,12 @@ class Scenario(_Table, frozen=True):
         if wave.activate_at_s is None:
             last_start_s = wave.start_s + (wave.repeat_count - 1) * wave.repeat_interval_s
             self._check_time(f"the start of the last repeat of edits[{index}]", last_start_s)
+        if wave.area_fraction and not (self.fleet.adjacent_cells and index == len(self.edits) - 1):
+            raise ValueError(
+                f"edits[{index}]: area_fraction requires fleet.adjacent_cells, and the last wave"
+            )
+        if wave.shape == "area_release" and self.fleet.only_ranches:
+            raise ValueError(f'edits[{index}]: shape "area_release" cannot have fleet.only_ranches')
         if index == 0 and wave.candidates == "previous":
             raise ValueError('edits[0]: candidates "previous" requires a preceding wave')
         if index < (required_count := REQUIRED_FENCE_COUNTS[wave.shape]):

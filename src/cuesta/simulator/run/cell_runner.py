@@ -11,6 +11,7 @@ from cuesta.simulator.run.farmer import Farmer
 from cuesta.simulator.run.operator import Operator
 from cuesta.simulator.run.readers import are_collars_synced
 from cuesta.simulator.run.recorder import Recorder
+from cuesta.simulator.run.staff import Staff
 from cuesta.simulator.run.webhooks import WebhookSender, is_success
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.cell import Cell, RadioCell
@@ -118,13 +119,13 @@ class CellRunner(ConnectedCell):
         self._min_duration_s = -inf
 
     def start_farmers(
-        self, client: CuestaClient, scenario: Scenario, edits: list[PlannedEdit], epoch: float
+        self, client: CuestaClient, scenario: Scenario, edits: list[PlannedEdit], epoch: float, staff: Staff
     ) -> None:
         self._min_duration_s = scenario.animals.duration_s or -inf
         for ranch in self.layout.ranches:
             ranch_client = client.select_ranch(ranch.ranch_id)
             ranch_edits = [edit for edit in edits if edit.ranch_id == ranch.ranch_id]
-            farmer = Farmer(ranch_client, self._recorder, self.clock, self.cell.rollout, ranch, epoch)
+            farmer = Farmer(ranch_client, self._recorder, self.clock, self.cell.rollout, ranch, epoch, staff)
             for task in farmer.create_tasks(ranch_edits):
                 self.clock.start_task(task)
             collar = scenario.collar

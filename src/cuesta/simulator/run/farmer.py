@@ -15,11 +15,12 @@ from cuesta.checker.index import EditHistory
 from cuesta.client.ranch import RanchClient
 from cuesta.client.transport import ApiError, ClientError, UnavailableError
 from cuesta.schema.collars import CollarRegistration, CollarReplacement
-from cuesta.schema.edits import EditRequest, SavedEdit
+from cuesta.schema.edits import Edit, EditRequest, SavedEdit
 from cuesta.schema.ranches import Ranch, RanchRequest
 from cuesta.simulator.operations.translation import parse_warnings
 from cuesta.simulator.run.recorder import Recorder
-from cuesta.simulator.world.edit_plan import PlannedEdit
+from cuesta.simulator.run.staff import Staff
+from cuesta.simulator.world.edit_plan import AreaRelease, PlannedEdit
 from cuesta.simulator.world.layout import CollarLayout, HerdLayout, RanchLayout, Replacement
 from cuesta.simulator.world.results import PredictedTimes
 from cuesta.simulator.world.rollout import RolloutTracker
@@ -63,7 +64,9 @@ class Farmer:
         rollout: RolloutTracker,
         ranch: RanchLayout,
         epoch: float,
+        staff: Staff | None = None,
     ) -> None:
+        self._staff = staff
         self._client = client
         self._recorder = recorder
         self._clock = clock
@@ -138,9 +141,13 @@ class Farmer:
                 edit.at_s,
                 edit.urgent,
                 edit.activate_at_s,
+                sorted(herd_ids) if edit.area_release else None,
             )
         )
         self._recorder.write_event(history.request)
+        if edit.area_release:
+            await self._follow_area_release(history, parts, edit.area_release)
+            return
         while True:
             try:
                 saved = await self._attempt_edit(history)
@@ -162,6 +169,30 @@ class Farmer:
                     self._rollout.record_saved_edit(part, saved.version, prediction)
                 return
 
+    async def _follow_area_release(
+        self, history: EditHistory, parts: list[PlannedEdit], plan: AreaRelease
+    ) -> None:
+        assert self._staff
+        request, started_at = history.request, time.monotonic()
+        release = await self._staff.release_area(plan.area)
+        herd_ids = sorted(each.herd_id for each in release.herds if each.ranch_id == request.ranch_id)
+        self._recorder.write_event(
+            events.AreaSelection(
+                time.monotonic(),
+                request.ranch_id,
+                request.idempotency_key,
+                herd_ids,
+                len(release.herds),
+                plan.herd_count,
+            )
+        )
+        if not herd_ids:
+            return
+        edit, change = await self._staff.read_saved_edit(request.ranch_id, release.id)
+        self._record_success(history, started_at, edit, change)
+        for part in parts:
+            self._rollout.record_saved_edit(part, edit.version)
+
     async def _send_request(self, request: events.EditRequest) -> SavedEdit:
         if request.herd_id is None:
             return await self._client.release_ranch(idempotency_key=request.idempotency_key)
@@ -180,32 +211,46 @@ class Farmer:
         return await self._client.save_edit(body, idempotency_key=request.idempotency_key)
 
     async def _attempt_edit(self, history: EditHistory) -> SavedEdit:
-        ranch_id = history.request.ranch_id
-        key = history.request.idempotency_key
         started_at = time.monotonic()
-
-        def record_response(status: int | None, **fields: Any) -> events.EditResponse:
-            simulated_s = self._clock.synchronize()
-            response = events.EditResponse(
-                time.monotonic(), ranch_id, key, started_at, simulated_s, status, **fields
-            )
-            self._recorder.write_event(response)
-            return response
-
-        self._recorder.recent_collars.append((ranch_id, history.request.dev_euis[0]))
+        self._recorder.recent_collars.append((history.request.ranch_id, history.request.dev_euis[0]))
         try:
             saved = await self._send_request(history.request)
         except ClientError as error:
-            record_response(error.attempt.status, retry_after_s=error.attempt.retry_after_s)
+            status, retry_after_s = error.attempt.status, error.attempt.retry_after_s
+            self._record_response(history.request, started_at, status, retry_after_s=retry_after_s)
             raise
-        history.success = record_response(
+        self._record_success(history, started_at, saved, saved.model_dump(mode="json"))
+        return saved
+
+    def _record_response(
+        self, request: events.EditRequest, started_at: float, status: int | None, **fields: Any
+    ) -> events.EditResponse:
+        simulated_s = self._clock.synchronize()
+        response = events.EditResponse(
+            time.monotonic(),
+            request.ranch_id,
+            request.idempotency_key,
+            started_at,
+            simulated_s,
+            status,
+            **fields,
+        )
+        self._recorder.write_event(response)
+        return response
+
+    def _record_success(
+        self, history: EditHistory, started_at: float, saved: Edit | SavedEdit, result: dict[str, Any]
+    ) -> None:
+        """`result` is the JSON that has the warnings."""
+        history.success = self._record_response(
+            history.request,
+            started_at,
             HTTPStatus.CREATED,
             edit=events.SavedEdit(saved.id, saved.version, saved.geometry),
             saved_s=saved.created_at.timestamp() - self._epoch,
-            warnings=parse_warnings(saved.model_dump(mode="json"), self._epoch),
+            warnings=parse_warnings(result, self._epoch),
         )
         self.saved_edits.append(history)
-        return saved
 
     async def _fetch_estimate(self, saved: SavedEdit) -> PredictedTimes | None:
         with contextlib.suppress(ClientError):

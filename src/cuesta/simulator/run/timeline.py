@@ -28,6 +28,7 @@ from cuesta.simulator.scenario import Fault, Scenario
 
 _HANDOVER_S = 3.0  # The gaps include the return of ranches to a recovered node, which follows its readiness.
 _MAX_REAL_TIME_GATEWAY_OUTAGE_S = 600.0
+_RELEASE_MARGIN_S = 5.0  # One request releases herds of many cells, so all run in real time around it.
 
 
 class _Step(NamedTuple):
@@ -57,6 +58,9 @@ class Timeline:
                     steps.append(_Step(fault.at_s + real_time_s, partial(self._revert_fault, index)))
                 real_time_s = None
             steps.append(_Step(fault.at_s, partial(self._run_fault, index, fault, real_time_s)))
+        for wave in (each for each in self.scenario.edits if each.shape == "area_release"):
+            start_s = max(wave.start_s - _RELEASE_MARGIN_S, 0)
+            steps.append(_Step(start_s, partial(asyncio.sleep, 2 * _RELEASE_MARGIN_S)))
         pending = deque(sorted(steps, key=lambda step: step.at_s))
         while pending:
             await self._advance_cells(pending[0].at_s, self.is_accelerated)

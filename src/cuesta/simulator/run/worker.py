@@ -35,6 +35,7 @@ from cuesta.simulator.run.record_readers import read_back_records
 from cuesta.simulator.run.recorder import Recorder
 from cuesta.simulator.run.replay import Replayer
 from cuesta.simulator.run.shared_clock import SharedClock
+from cuesta.simulator.run.staff import Staff
 from cuesta.simulator.run.timers import serve_timers
 from cuesta.simulator.run.webhooks import WebhookSender
 from cuesta.simulator.scenario import NetworkMoveSettings, Scenario
@@ -143,6 +144,7 @@ class Worker:
         sender = self._create_sender(self._select_token(access))
         self._resources.push_async_callback(sender.aclose)
         client = await self._resources.enter_async_context(access.create_client(SINGLE_ATTEMPT))
+        staff = Staff(client)
         move_ranch = None
         if move := plan.scenario.network_move:
             sender, move_ranch = await self._prepare_move(access, sender, move)
@@ -155,7 +157,7 @@ class Worker:
                 for ranch in layout.ranches:
                     server = await serve_timers(clock.get_timer_address(ranch.ranch_id), runner.clock, epoch)
                     self._resources.callback(server.close)
-            runner.start_farmers(client, plan.scenario, edits, epoch)
+            runner.start_farmers(client, plan.scenario, edits, epoch, staff)
             if move_ranch:
                 for ranch in layout.ranches:
                     runner.clock.start_task(move_ranch(runner.clock, ranch))

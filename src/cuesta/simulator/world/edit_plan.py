@@ -15,13 +15,19 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from cuesta.protocol.fence import NO_FENCE, Fence, Point, Ring, convert_to_degrees
-from cuesta.simulator.scenario import REQUIRED_FENCE_COUNTS, Scenario, ScenarioError
+from cuesta.simulator.scenario import REQUIRED_FENCE_COUNTS, EditWave, Scenario, ScenarioError
 from cuesta.simulator.world.fence_shapes import draw_new_ring, draw_redrawn_ring, draw_strip_ring
+from cuesta.simulator.world.fire_area import draw_fire_area
 from cuesta.simulator.world.firmware import draw_protocol
 from cuesta.simulator.world.layout import CellLayout, HerdLayout, RanchLayout, build_layout
 from cuesta.simulator.world.paddock_loop import Paddock, draw_loop, find_opening_corners
 from cuesta.simulator.world.projection import Position, Projection
 from cuesta.simulator.world.randomness import create_stream
+
+
+class AreaRelease(Struct, frozen=True):
+    area: Ring
+    herd_count: int  # These are the herds of all ranches that the area must select.
 
 
 class PlannedEdit(Struct, frozen=True):
@@ -38,6 +44,7 @@ class PlannedEdit(Struct, frozen=True):
     measured: bool
     loop: tuple[Paddock, ...] = ()  # This is set on the first edit of the herd that has shape "rotate".
     is_release: bool = False
+    area_release: AreaRelease | None = None  # This is set if the staff release the herd.
     stolen_dev_euis: tuple[str, ...] = ()  # Only the first edit of a herd has them.
 
     @property
@@ -45,8 +52,11 @@ class PlannedEdit(Struct, frozen=True):
         return NO_FENCE if self.is_release else Fence((self.ring,))
 
     def to_geojson(self) -> dict[str, Any]:
-        coordinates = [list(convert_to_degrees(corner)) for corner in (*self.ring, self.ring[0])]
-        return {"type": "Polygon", "coordinates": [coordinates]}
+        return format_ring(self.ring)
+
+
+def format_ring(ring: Ring) -> dict[str, Any]:
+    return {"type": "Polygon", "coordinates": [[list(convert_to_degrees(each)) for each in (*ring, ring[0])]]}
 
 
 @dataclass(eq=False)
@@ -58,6 +68,7 @@ class _HerdPlan:
     # Each call is a time, a wave index and a repeat index.
     calls: list[tuple[float, int, int]] = field(default_factory=list)
     stolen_dev_euis: tuple[str, ...] = ()
+    area_release: AreaRelease | None = None
 
 
 def plan_edits(scenario: Scenario, layouts: list[CellLayout] | None = None) -> list[PlannedEdit]:
@@ -78,10 +89,16 @@ def plan_edits(scenario: Scenario, layouts: list[CellLayout] | None = None) -> l
     selected_by_start: dict[float, set[_HerdPlan]] = defaultdict(set)
     for wave_index, wave in enumerate(scenario.edits):
         candidates = selected if wave.candidates == "previous" else herds
-        times_s = _select_herds(scenario, wave_index, candidates, selected_by_start[wave.start_s])
+        if wave.area_fraction:
+            times_s = dict.fromkeys(_select_area(scenario, wave, herds), wave.start_s)
+        else:
+            times_s = _select_herds(scenario, wave_index, candidates, selected_by_start[wave.start_s])
         if wave.shape == "release":
             ranch_times_s = {herd.ranch_id: at_s for herd, at_s in times_s.items()}
             times_s = {herd: ranch_times_s[herd.ranch_id] for herd in herds if herd.ranch_id in ranch_times_s}
+        if wave.area_fraction:  # Nobody fences a herd in a fire.
+            for herd in times_s:
+                herd.calls = [call for call in herd.calls if call[0] < wave.start_s]
         # The moves of a plan are all saved at once.
         call_interval_s = wave.repeat_interval_s if wave.activate_at_s is None else 0.0
         for herd, at_s in times_s.items():
@@ -107,6 +124,21 @@ def _find_center(ranch: RanchLayout) -> Position:
     return fmean(eastings), fmean(northings)
 
 
+def _select_area(scenario: Scenario, wave: EditWave, herds: list[_HerdPlan]) -> list[_HerdPlan]:
+    footprints = [
+        [
+            *(herd.projection.to_point(collar.position) for collar in herd.layout.collars),
+            *(corner for edit in _draw_herd_edits(scenario, herd, 0) for corner in edit.ring),
+        ]
+        for herd in herds
+    ]
+    area, indexes = draw_fire_area(footprints, wave.area_fraction or 0)
+    selected = [herds[index] for index in sorted(indexes)]
+    for herd in selected if wave.shape == "area_release" else ():
+        herd.area_release = AreaRelease(area, len(selected))
+    return selected
+
+
 def _select_herds(
     scenario: Scenario, wave_index: int, candidates: list[_HerdPlan], excluded: set[_HerdPlan]
 ) -> dict[_HerdPlan, float]:
@@ -118,7 +150,7 @@ def _select_herds(
     for herd in stream.sample(candidates, len(candidates)):
         at_s = wave.start_s + stream.uniform(0, wave.spread_s)
         fence_count = sum(
-            time_s <= at_s and scenario.edits[index].shape != "release" for time_s, index, _ in herd.calls
+            time_s <= at_s and not scenario.edits[index].is_release for time_s, index, _ in herd.calls
         )
         if herd in excluded or fence_count < REQUIRED_FENCE_COUNTS[wave.shape]:
             continue
@@ -195,12 +227,13 @@ def _draw_herd_edits(scenario: Scenario, herd: _HerdPlan, cell_index: int) -> li
                 herd_id=herd.layout.herd_id,
                 at_s=at_s,
                 ring=ring,
-                urgent=wave.urgent or wave.shape == "release",
+                urgent=wave.urgent or wave.is_release,
                 activate_at_s=wave.activate_at_s
                 and wave.activate_at_s + repeat_index * wave.repeat_interval_s,
                 measured=wave.measured,
                 loop=loop,
-                is_release=wave.shape == "release",
+                is_release=wave.is_release,
+                area_release=herd.area_release if wave.shape == "area_release" else None,
                 stolen_dev_euis=() if edits else herd.stolen_dev_euis,
             )
         )

@@ -13,7 +13,7 @@ from typing import Literal
 from msgspec import Struct, structs
 
 from cuesta.protocol.collar import Collar
-from cuesta.protocol.fence import snap_point
+from cuesta.protocol.fence import convert_to_degrees, snap_point
 from cuesta.protocol.tags import derive_collar_key
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.projection import Position, Projection
@@ -40,6 +40,8 @@ GRAZING_AREAS = (
     ("Waikato", 175.5, -37.9, 0.2),
     ("Taveuni", 180.0, -16.88, 0.005),
 )
+_ADJACENT_CELLS_AREA = GRAZING_AREAS[5]
+_CELL_GAP_M = 2000.0
 
 _Defect = Literal["silent", "deaf", "replaced", "storage_loss"]
 # The first byte marks an EUI as locally administered, so it collides with no real device.
@@ -141,6 +143,7 @@ def build_layout(scenario: Scenario, cell_indexes: Container[int] | None = None)
         if (indexes := range(fleet.ranch_count)[first_index : first_index + fleet.ranches_per_cell])
         and (not fleet.only_ranches or any(ranch_ids[index] in fleet.only_ranches for index in indexes))
     ]
+    sites = _arrange_adjacent_cells(scenario, gateway_counts) if fleet.adjacent_cells else {}
     cells: list[CellLayout] = []
     for cell_index, indexes in enumerate(ranch_ranges):
         if cell_indexes is None or cell_index in cell_indexes:
@@ -148,8 +151,39 @@ def build_layout(scenario: Scenario, cell_indexes: Container[int] | None = None)
                 _RanchBuilder(scenario, index + 1, ranch_ids[index], gateway_counts[index], defects[index])
                 for index in indexes
             ]
-            cells.append(_build_cell(cell_index, builders, create_stream(scenario.seed, "cell", indexes[0])))
+            stream = create_stream(scenario.seed, "cell", indexes[0])
+            cells.append(_build_cell(cell_index, builders, sites.get(indexes[0]) or _draw_site(stream)))
     return cells
+
+
+def _draw_site(stream: Random) -> tuple[str, Projection]:
+    area_name, longitude, latitude, max_offset = stream.choice(GRAZING_AREAS)
+    return area_name, Projection.from_degrees(
+        longitude + stream.uniform(-max_offset, max_offset),
+        latitude + stream.uniform(-max_offset, max_offset),
+    )
+
+
+def _arrange_adjacent_cells(
+    scenario: Scenario, gateway_counts: list[int]
+) -> dict[int, tuple[str, Projection]]:
+    """Fill a square with rows of cells. The key of a cell's site is the index of its first ranch."""
+    fleet = scenario.fleet
+    area_name, longitude, latitude, _ = _ADJACENT_CELLS_AREA
+    region = Projection.from_degrees(longitude, latitude)
+    sides_m = [1000 * sqrt(count * fleet.area_per_gateway_km2) for count in gateway_counts]
+    row_length_m = sqrt(sum((side_m + _CELL_GAP_M) ** 2 for side_m in sides_m))
+    sites = {}
+    west_m = south_m = row_height_m = 0.0
+    for index in range(0, len(sides_m), fleet.ranches_per_cell):
+        cell_sides_m = sides_m[index : index + fleet.ranches_per_cell]
+        width_m, height_m = sum(cell_sides_m), max(cell_sides_m)
+        if west_m >= row_length_m:
+            west_m, south_m, row_height_m = 0.0, south_m + row_height_m + _CELL_GAP_M, 0.0
+        center = region.to_point((west_m + width_m / 2, south_m + height_m / 2))
+        sites[index] = area_name, Projection.from_degrees(*convert_to_degrees(center))
+        west_m, row_height_m = west_m + width_m + _CELL_GAP_M, max(row_height_m, height_m)
+    return sites
 
 
 def apportion_count(total: int, weights: Sequence[float]) -> list[int]:
@@ -193,12 +227,8 @@ def _draw_defects(scenario: Scenario, collar_counts: list[int]) -> list[list[_De
     return [[defects.pop() for _ in range(count)] for count in collar_counts]
 
 
-def _build_cell(index: int, builders: list["_RanchBuilder"], stream: Random) -> CellLayout:
-    area_name, longitude, latitude, max_offset = stream.choice(GRAZING_AREAS)
-    projection = Projection.from_degrees(
-        longitude + stream.uniform(-max_offset, max_offset),
-        latitude + stream.uniform(-max_offset, max_offset),
-    )
+def _build_cell(index: int, builders: list["_RanchBuilder"], site: tuple[str, Projection]) -> CellLayout:
+    area_name, projection = site
     west_m = -sum(builder.side_m for builder in builders) / 2
     ranches = []
     for builder in builders:
