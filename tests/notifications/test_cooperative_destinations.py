@@ -7,6 +7,7 @@ from cuesta.client.api import CuestaClient
 from cuesta.cluster.tasks import wait_until
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.notifications import DestinationRequest
+from cuesta.schema.ranches import RanchRequest
 from cuesta.schema.releases import CooperativeReleaseRequest, HerdName
 from cuesta.storage.backups.backup import restore_backup, write_backup
 from cuesta.storage.maintenance.retention import prune_history
@@ -22,7 +23,7 @@ from tests.support.api import (
     open_database,
     serve_api,
 )
-from tests.support.node_harness import start_harness
+from tests.support.node_harness import ScriptedCollar, start_harness
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -33,8 +34,15 @@ async def harness(tmp_path):
         yield running_harness
 
 
+async def create_ranch(harness, number):
+    collar = ScriptedCollar(harness, number)
+    await collar.ranch.put_ranch(RanchRequest(name=f"Ranch {number}"))
+    await collar.ranch.register_collars([CollarRegistration(dev_eui=collar.dev_eui, herd_id="herd")])
+    return collar
+
+
 async def test_the_staff_and_each_ranch_are_told_of_a_release(harness, receiver):
-    first, second = [await harness.create_collar() for _ in range(2)]
+    first, second = [await create_ranch(harness, number) for number in (1, 2)]
     await first.ranch.register_collars(
         [CollarRegistration(dev_eui=allocate_dev_euis(1)[0], herd_id="calves")]
     )

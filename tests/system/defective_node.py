@@ -16,6 +16,7 @@ from cuesta.storage.delivery import claims
 from cuesta.storage.escapes import escapes
 from cuesta.storage.operations import editing, saving
 from cuesta.storage.ranches.transactions import roll_back_if
+from cuesta.storage.releases import requests as release_requests
 from cuesta.storage.risks import assessments as risks
 
 
@@ -101,6 +102,17 @@ def hide_unfenced_animals():
     animal_states.get_animal_state = lambda *_, **__: "inside"
 
 
+def omit_a_selected_herd():
+    survey_herds = release_requests.survey_herds
+
+    async def survey_with_omission(*arguments, **keywords):
+        herds = await survey_herds(*arguments, **keywords)
+        next(each for each in herds if each.reason).reason = None
+        return herds
+
+    release_requests.survey_herds = survey_with_omission
+
+
 DEFECTS = {
     "P1": acknowledge_edit_without_commit,
     "P2": deliver_fences_without_last_corner,
@@ -108,6 +120,7 @@ DEFECTS = {
     "P4": omit_collars_from_delivery,
     "P5": ignore_queue_limit,
     "P6": cancel_kept_moves,
+    "P6-area": omit_a_selected_herd,
     "P7": ignore_spent_airtime,
     "P8-warnings": omit_warnings,
     "P8-handovers": omit_handovers,
