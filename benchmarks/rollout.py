@@ -84,6 +84,14 @@ WARM_UP = {"warmup_s": 7200}
 GROUPS = WARM_UP | {"collar.group_fraction": 1}
 RELEASE = {"edits.0.shape": "release", "edits.0.herd_fraction": 1, "edits.0.spread_s": 0}
 NO_GPS = {"network_server.gateway_gps_fraction": 0}
+CROWDED_FARMS = {
+    "fleet.collar_count": 2400,
+    "fleet.ranch_count": 4,
+    "fleet.gateway_count": 4,
+    "fleet.ranch_size_sigma": 0,
+    "fleet.area_per_gateway_km2": 4,
+    "edits.0.herd_fraction": 1,
+}
 RELEASE_IN_ROLLOUT = {
     "collar.group_fraction": 0.9,
     "edits.1.shape": "release",
@@ -113,6 +121,9 @@ SUITES = {
         Case(
             "groups-no-gps-chirpstack", "dawn", GROUPS | NO_GPS | VARIATIONS["chirpstack-eu868"], ("default",)
         ),
+        Case("groups-stolen", "dawn", GROUPS | {"collar.stolen_count": 50}, ("default",)),
+        Case("groups-short-warm-up", "dawn", GROUPS | TENTH_SIZE | {"warmup_s": 1800}, ("default",)),
+        Case("groups-crowded", "dawn", GROUPS | CROWDED_FARMS, ("default",)),
         Case("groups-release-in-rollout", "dawn", GROUPS | TENTH_SIZE | RELEASE_IN_ROLLOUT, ("default",)),
     ],
     "unicast": [

@@ -100,6 +100,7 @@ def test_figures_cover_measured_edits_and_reachable_collars():
     assert (report.assignment_count, report.unconfirmed_count, report.unreachable_count) == (4, 0, 1)
     assert report.latency_s == Percentiles(100, 400, 400)
     assert report.herd_latency_s == Percentiles(50, 400, 400)
+    assert sorted(report.herd_latencies_s.values()) == [50, 400]
     assert report.herd_spread_s == Percentiles(0, 300, 300)
     assert report.urgent_latency_s == Percentiles(50, 50, 50)
     assert (report.worst_ranch_p99_s, report.ranches[0].ranch_id) == (400, "north")

@@ -27,7 +27,7 @@ MIN_MARGIN_DB = 12.0
 
 _FORWARDED = PathRank.FORWARDED
 # Each of these probabilities of losing two frames in a row, if reached, is worth one more window.
-_DOUBLE_LOSS_THRESHOLDS = 0.008, 0.02
+_DOUBLE_LOSS_THRESHOLDS = 0.011, 0.02
 _MIN_SURVEYED_FRAME_COUNT = 100
 
 _MIN_COVERED_FRACTION = 0.95

@@ -161,5 +161,6 @@ class Report(Struct, frozen=True):
     latency_quantiles_s: list[float]  # This list and the next hold the percentiles 1 to 100.
     ideal_latency_quantiles_s: list[float]
     timeline: Timeline
+    herd_latencies_s: dict[int, float]  # The key is the edit's index. An unconfirmed edit has no entry.
     periods: list[Period] = []  # Only a run on several hosts has these two.
     disruptions: list[Disruption] = []

@@ -69,6 +69,7 @@ def build_report(
     receive_s = sum(cell.radio_use.receive_s for cell in cells)
     transmit_s = sum(cell.radio_use.transmit_s for cell in cells)
     radio_mah = (receive_s * RECEIVE_CURRENT_MA + transmit_s * TRANSMIT_CURRENT_MA) / HOUR_S
+    herd_latencies = {result.edit.index: max(_list_latencies([result])) for result in reachable_edits}
     bounds = {network_id: compute_lower_bound(*part) for network_id, part in parts.items()}
     return Report(
         assignment_count=assignment_count,
@@ -83,7 +84,7 @@ def build_report(
         server_routing_p99_s=_combine_bounds(
             compute_lower_bound(*part, can_select_gateway=False).p99_s for part in parts.values()
         ),
-        herd_latency_s=compute_percentiles(max(_list_latencies([result])) for result in reachable_edits),
+        herd_latency_s=compute_percentiles(herd_latencies.values()),
         herd_spread_s=compute_percentiles(map(_get_spread_s, reachable_edits)),
         urgent_latency_s=compute_percentiles(
             _list_latencies(result for result in edits if result.edit.urgent)
@@ -140,6 +141,7 @@ def build_report(
         latency_quantiles_s=compute_quantiles(latencies, range(1, 101)),
         ideal_latency_quantiles_s=compute_quantiles(chain(*ideal_latencies.values()), range(1, 101)),
         timeline=timeline,
+        herd_latencies_s={index: round(each, 3) for index, each in herd_latencies.items() if each < inf},
     )
 
 
