@@ -50,7 +50,7 @@ MIN_SENDER_QUEUE_LENGTH = 2
 # limits, so that its queue holds at most a tick's work and the excess waits in the ingress.
 MIN_CREDIT, MAX_CREDIT = 16, 512
 # A node handles batches for this long per iteration of its event loop, which delays each database round trip.
-MAX_BATCH_TIME_S = 0.002
+MAX_BATCH_TIME_S = 0.006
 MAX_BATCH_SIZE = 8
 # Only a flood or a replay has this many in progress. The limit keeps one ranch from filling the commit queue.
 MAX_WAITING_WEBHOOKS_PER_RANCH = 1024

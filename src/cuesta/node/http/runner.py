@@ -21,6 +21,7 @@ from cuesta.service.connections.messages import MAX_MESSAGE_BYTES
 from cuesta.service.http.listening import bind_socket, configure_server, duplicate_listener
 from cuesta.service.logs import logger
 from cuesta.service.overload import NODE_NICENESS
+from cuesta.service.runtime.huge_pages import COLLAPSE_INTERVAL_S, collapse_heap
 
 
 class NodeServer(uvicorn.Server):
@@ -55,6 +56,7 @@ class NodeServer(uvicorn.Server):
 
     async def _serve_node(self) -> None:
         limit_collection_pauses()
+        self._node.tasks.start_periodic(collapse_heap, COLLAPSE_INTERVAL_S)
         preparation = asyncio.create_task(self._prepare_node())
 
         def request_exit() -> None:
