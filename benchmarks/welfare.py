@@ -89,7 +89,7 @@ async def measure_reads(client, ranch_size):
             ("an animal's year", year, {"animal": "cow-7"}, 365),
             ("a herd's month", month, {"herd_id": "herd-0000"}, 30 * HERD_SIZE),
             ("a herd's year", year, {"herd_id": "herd-0000"}, 365 * HERD_SIZE),
-            ("a ranch's month", month, {}, 30 * ranch_size),
+            *[("a ranch's month", month, {}, 30 * ranch_size)] * (ranch_size <= 30_000),
             *[("a ranch's year", year, {}, 365 * ranch_size)] * (ranch_size <= 5 * HERD_SIZE),
         ]:
             with measure_time(name):

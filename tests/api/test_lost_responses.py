@@ -50,6 +50,7 @@ ARGUMENTS = {
     "collars rejoin": "{dev_eui}",
     "collars rotate-key": "{dev_eui}",
     "cooperative rotate-signing-key": "",
+    "collars mark-stolen": "{dev_eui}",
     "collars retire": "{dev_eui}",
     "collars replace": "{dev_eui} {new_dev_eui}",
     "collars transfer": "{dev_eui} {other_ranch_id} heifers --confirm-fence-removal",
@@ -92,7 +93,7 @@ ARGUMENTS = {
 }
 READING_VERBS = {"login", "list", "show", "log", "collars", "trace", "export", "keys", "key", "events"}
 READING_VERBS |= {"gateways", "ranches", "dawn", "find", "nodes", "signing-key", "check"}
-READING_VERBS |= {"summary", "records", "map"}
+READING_VERBS |= {"summary", "records", "map", "days", "animals"}
 # A forecast and a test message change no ranch, and poll for their results. `name-gateways` sends the
 # request of `cooperative set-gateway` for every unnamed gateway of the shared server.
 OMITTED_COMMANDS = {"forecast", "notifications test", "network-server name-gateways"}

@@ -71,6 +71,8 @@ WRITES = {
     ),
     f"PATCH {RANCH}/collars/{{dev_eui}}": Write({"animal_id": "a"}, {"animal_id": "b"}),
     f"DELETE {RANCH}/collars/{{dev_eui}}": Write(),
+    f"PUT {RANCH}/collars/{{dev_eui}}/theft": Write(),
+    f"DELETE {RANCH}/collars/{{dev_eui}}/theft": Write(),
     f"POST {RANCH}/collars/{{dev_eui}}/replace": Write({"dev_eui": "{new_dev_eui}"}, {"key": "12" * 16}),
     f"POST {RANCH}/collars/{{dev_eui}}/transfer": Write(
         {"ranch_id": "{other_ranch_id}", "herd_id": HERD_ID, "confirm_fence_removal": True}, {"herd_id": "a"}
@@ -183,6 +185,8 @@ async def test_a_write_is_applied_once_and_only_as_it_was_sent(ranch, operation)
     if path.startswith("/v1/destinations/"):
         values["destination_id"] = ranch.id
         await ranch.server.send_request("PUT", f"/v1/destinations/{ranch.id}", {"url": WEBHOOK_URL})
+    if method == "DELETE" and path.endswith("/theft"):
+        await ranch.client.set_stolen(values["dev_eui"])
     if path.endswith("/previous"):
         await ranch.server.send_request("POST", path.removesuffix("/previous").format(**values))
     path, token, body, other_body = insert_values([path, write.token, write.body, write.other_body], values)

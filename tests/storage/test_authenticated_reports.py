@@ -86,8 +86,9 @@ async def test_a_collar_confirms_and_shows_its_protocol_and_details(collar):
         [],
         CENTER,
     )
-    names = "cue_count", "pulse_count", "is_pulse_limit_reached", "is_motionless"
-    assert [contact[name] for name in names] == [2, 1, False, True]
+    assert (status.is_pulse_limit_reached, status.is_motionless) == (False, True)
+    reading = collar.reconciler.stimulus_readings[-1]
+    assert (reading.cue_count, reading.pulse_count) == (2, 1)
     assert (await collar.ranch.load_record(COW_1)).capabilities == collar.firmware.capabilities
 
 

@@ -32,7 +32,7 @@ STATUS_VALUES = {
     "handover": [None, *HandoverState],
     "fragment_count": [0, 3],
     "late_activation_s": [0, 40],
-    "details": [None, CollarDetails(), CollarDetails(cue_count=4)],
+    "details": [None, CollarDetails(), CollarDetails(public_key_id=4)],
 }
 # Only the upsert reads these columns, within the statement that writes them.
 SCRATCH_COLUMNS = "dev_eui", "uplink_fingerprint", "previous_settled_version", "straggling_at"

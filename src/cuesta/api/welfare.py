@@ -25,7 +25,7 @@ from cuesta.time_zones import load_time_zone
 
 router = create_router("welfare")
 
-MAX_EXPORTED_DAY_COUNT = 1_000_000  # Of all animals together
+MAX_EXPORTED_DAY_COUNT = 500_000  # Of all animals together
 _DEFAULT_DAY_COUNT = 30
 _CSV_COLUMNS = "date", "animal_id", "dev_eui", "herd_id", "cue_count", "pulse_count", "coverage", "unknown_s"
 

@@ -197,8 +197,6 @@ class CollarDetails(Struct, frozen=True, gc=False, array_like=True):
     """What only protocol 3 reports. None means unknown: keep the earlier value."""
 
     firmware_version: int | None = None  # Major, minor and patch version, 8 bits each
-    cue_count: int | None = None
-    pulse_count: int | None = None
     is_pulse_limit_reached: bool | None = None
     is_motionless: bool | None = None
     public_key_id: int | None = None

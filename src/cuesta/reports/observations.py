@@ -51,8 +51,6 @@ class Observation(Struct, gc=False):
         changes: dict[str, int] = {}
         if version := report.firmware_version:
             changes["firmware_version"] = int.from_bytes(structs.astuple(version))
-        if stimuli := report.stimuli:
-            changes.update(cue_count=stimuli.cue_count, pulse_count=stimuli.pulse_count)
         if condition := report.condition:
             changes["is_pulse_limit_reached"] = condition.is_pulse_limit_reached
             changes["is_motionless"] = condition.is_motionless

@@ -36,7 +36,7 @@ _COPIED_COLUMNS = """
     report_number
 """
 _DETAIL_TYPES = dict(
-    zip(CollarDetails.__struct_fields__, ("int4", "int4", "int4", "bool", "bool", "int4"), strict=True)
+    zip(CollarDetails.__struct_fields__, ("int4", "bool", "bool", "int4"), strict=True)
 )
 _DETAIL_VALUES = ", ".join(
     f"details[{index}]::{name}" for index, name in enumerate(_DETAIL_TYPES.values(), 1)

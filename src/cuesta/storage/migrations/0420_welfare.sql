@@ -33,6 +33,8 @@ WHEN (OLD.is_authenticated AND NOT NEW.is_authenticated) EXECUTE FUNCTION interr
 
 -- The values of is_pulse_limit_reached and is_motionless whose events have been raised
 ALTER TABLE contacts
+    DROP cue_count,
+    DROP pulse_count,
     ADD was_pulse_limit_reached boolean NOT NULL DEFAULT false,
     ADD was_motionless boolean NOT NULL DEFAULT false;
 

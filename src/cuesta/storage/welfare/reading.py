@@ -10,7 +10,7 @@ from cuesta.domain.stimuli import get_local_date, iterate_days
 from cuesta.storage.errors import InvalidInputError
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
-MAX_SUMMARIZED_DAY_COUNT = 4_000_000  # Of all animals together
+MAX_SUMMARIZED_DAY_COUNT = 1_000_000  # Of all animals together
 # A row keeps its day when the ranch's time zone changes, and time zones differ by up to 26 hours.
 _MAX_DAY_SHIFT_S = 26 * 3600
 
