@@ -35,7 +35,8 @@ _FILL_TABLES = """
         LATERAL (SELECT (floor(date_part('epoch', now()) / 86400) - age) * 86400 AS start) AS day
     WHERE age <= 30 OR ranch_id = 'ranch-0' AND herd_id < 'herd-0005' ORDER BY age DESC, hashtext(dev_eui);
     INSERT INTO stimulus_counters SELECT dev_eui, 0, date_part('epoch', now()), 0, 0, 0 FROM collars;
-    INSERT INTO contacts (dev_eui, seen_at, battery_percent, is_authenticated, firmware_version, fragment_count)
+    INSERT INTO contacts (dev_eui, seen_at, battery_percent, is_authenticated, firmware_version,
+        fragment_count)
     SELECT dev_eui, date_part('epoch', now()), 24 + random() * 76, true, 196608 + (random() < 0.01)::int, 0
     FROM collars;
     ANALYZE

@@ -112,6 +112,7 @@ each named after its symptom.
 - [The CPU time of the replicated store](store-cost.md)
 - [The cost of a report that changes nothing](routine-reports.md)
 - [Storing every position](tracks.md)
+- [Cues and pulses by day](welfare-records.md)
 - [Receipts in one round trip](receipts-in-one-round-trip.md)
 - [A node's periodic work](periodic-work.md)
 - [The cost of reading a herd](herd-reads.md)

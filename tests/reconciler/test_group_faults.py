@@ -71,6 +71,14 @@ def test_checksum_of_a_started_transfer_follows_the_predecessor_of_a_member(herd
     assert delivery.plan.compute_checksum(KEY, collar.record.dev_eui) == expected
 
 
+def test_a_stolen_member_leaves_its_group_and_the_others_stay(herd):
+    stolen, *others = herd.firmwares
+    record = herd.roster.collars[stolen.dev_eui].record
+    herd.reconciler.update_collar(structs.replace(record, herd_id="", is_retired=True, is_stolen=True))
+    herd.advance(-1)
+    assert stolen.membership is None and all(firmware.membership for firmware in others)
+
+
 def test_members_leave_a_retired_group_although_the_network_refuses_new_sessions(herd, monkeypatch):
     monkeypatch.setattr(
         GroupSessions, "record_periods", lambda *_: herd.reconciler.groups.record_session_failure(herd.now)
