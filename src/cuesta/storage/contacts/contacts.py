@@ -35,9 +35,7 @@ _COPIED_COLUMNS = """
     gateway_id, fragment_count, condition, has_valid_time, handover, late_activation_s, stored_reported_at,
     report_number
 """
-_DETAIL_TYPES = dict(
-    zip(CollarDetails.__struct_fields__, ("int4", "bool", "bool", "int4"), strict=True)
-)
+_DETAIL_TYPES = dict(zip(CollarDetails.__struct_fields__, ("int4", "bool", "bool", "int4"), strict=True))
 _DETAIL_VALUES = ", ".join(
     f"details[{index}]::{name}" for index, name in enumerate(_DETAIL_TYPES.values(), 1)
 )
