@@ -72,6 +72,7 @@ each named after its symptom.
 
 - [One plan model](plan-model.md)
 - [What an edit and a release cost](edit-cost.md)
+- [Releasing a fire's path across ranches](releases-across-ranches.md)
 - [Packing old receipts](receipt-blocks.md)
 - [Pens and long plans](pens-and-long-plans.md)
 - [One assessment of risk](risk-assessment.md)

@@ -278,6 +278,19 @@ async def test_an_edit_after_the_answer_follows_a_pending_release(server, ranch,
 
 
 @pytest.mark.usefixtures("without_passes")
+@pytest.mark.parametrize("is_applied", [False, True])
+async def test_a_delayed_edit_does_not_fence_a_released_herd(server, ranch, bulls, is_applied):
+    await post_release(server, geometry=WEST_FIRE)
+    if is_applied:
+        await run_pass(ranch)
+    headers = {"Idempotency-Key": "delayed", "Attempt-Time": str(time.time() - 300)}
+    body = {"herd_id": HERD_ID, "geometry": WEST_PADDOCK}
+
+    assert_problem(await ranch.send_request("POST", "/edits", body, headers), 503, "stale_attempt")
+    assert await list_released_ids(ranch) == [HERD_ID]
+
+
+@pytest.mark.usefixtures("without_passes")
 async def test_a_read_after_the_answer_shows_a_pending_release(server, ranch, bulls):
     await post_release(server, geometry=WEST_FIRE)
     assert await list_released_ids(ranch) == [HERD_ID]
