@@ -29,13 +29,15 @@ def test_the_welfare_page_shows_counts_alerts_and_what_is_not_reported(ranch, ph
     ranch.deliver_fences()
     for is_pulse in [False] * 40 + [True] * PULSE_LIMIT:
         stubborn.give_stimulus(is_pulse)
-    downed.motionless_since = -MOTIONLESS_LIMIT_S
     for name in "7/22", "Luna":
         ranch.send_uplink(name)
     wait_until(lambda: ranch.call_api("GET", "/stimuli")["total"]["pulse_count"] == PULSE_LIMIT)
     ranch.sign_in(phone, role="viewer")
     follow_link(phone, "cows", "Welfare")
     panel = phone.locator(".panel")
+    expect(panel).to_contain_text("40 cues")
+    downed.motionless_since = -MOTIONLESS_LIMIT_S  # The open page must learn of this.
+    ranch.send_uplink("Luna")
     for text in (
         "cows · 40 cues · 30 pulses",
         "cows · Not reported",
