@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 import shapely
+from numpy.typing import NDArray
 from shapely.geometry.base import BaseGeometry
 
 from cuesta.domain.grazing import Land
@@ -64,12 +65,13 @@ class PaddockMatcher:
             projected = list(map(LocalProjection(self._polygons[0]).project_geometry, self._polygons))
         self._shapes = shapely.make_valid(np.array(projected, object))
         self._areas = shapely.area(self._shapes)
+        self._bounds = shapely.bounds(self._shapes)
         self._tree = shapely.STRtree(self._shapes)
         # These have the indexes of `_shapes`.
         self._is_outline = np.zeros(len(self._shapes), bool)
         self._indexed_outlines: defaultdict[int, list[Outline]] = defaultdict(list)
         self._shared_areas: defaultdict[int, dict[int, float]] = defaultdict(dict)
-        self._neighbours: dict[int, Any] = {}
+        self._neighbours: dict[int, NDArray[np.intp]] = {}
         for index, outline in enumerate(mapped_outlines, len(self._fence_indexes)):
             self._add_outline(index, outline)
 
@@ -117,11 +119,21 @@ class PaddockMatcher:
                 best_rank, best_id = rank, outline.paddock_id
         return best_id
 
+    def _find_neighbours(self, index: int) -> NDArray[np.intp]:
+        """Return the shapes whose bounds share enough with a fence's for any of the three rules."""
+        indexes = np.sort(self._tree.query(self._shapes[index]))
+        own, others = self._bounds[index], self._bounds[indexes]
+        box_areas = (np.minimum(own[2:], others[:, 2:]) - np.maximum(own[:2], others[:, :2])).prod(axis=1)
+        min_areas = np.minimum(
+            MIN_GRAZED_FRACTION * self._areas[indexes], MIN_PART_FRACTION * self._areas[index]
+        )
+        return np.asarray(indexes[box_areas >= min_areas])
+
     def _list_overlaps(self, index: int, time: float) -> list[tuple[Outline, float, float]]:
         """Return the outlines of `time` near a fence, each with its area and the area that they share."""
         shape, shared_areas = self._shapes[index], self._shared_areas[index]
         if (neighbours := self._neighbours.get(index)) is None:
-            neighbours = self._neighbours[index] = np.sort(self._tree.query(shape))
+            neighbours = self._neighbours[index] = self._find_neighbours(index)
         indexes = neighbours[self._is_outline[neighbours]].tolist()
         if missing := [each for each in indexes if each not in shared_areas]:
             areas = shapely.area(shapely.intersection(shape, self._shapes[missing]))
