@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from cuesta.checker.events import Counts, WelfareListing, WelfareReport
+from cuesta.checker.events import Counts, PositionReport, TrackListing, WelfareListing, WelfareReport
 from cuesta.checker.history import read_history
 from cuesta.checker.promises import find_violations
 from tests.support.simulation import assert_success, run_scenario
@@ -46,6 +46,11 @@ DEFECTS = {
     "not the sum": lambda listing: replace(listing, animal_totals=dict.fromkeys(listing.animal_totals)),
     "but its animals had": lambda listing: replace(listing, herd_totals=dict.fromkeys(listing.herd_totals)),
 }
+TRACK_DEFECTS = {
+    "moved": lambda points: [(time_s, longitude + 1e-5, latitude) for time_s, longitude, latitude in points],
+    "late": lambda points: [(time_s + 60, *position) for time_s, *position in points],
+    "repeated": lambda points: points[:1] + points,
+}
 
 
 async def test_the_records_are_right_and_the_checker_finds_each_defect(tmp_path):
@@ -55,3 +60,11 @@ async def test_the_records_are_right_and_the_checker_finds_each_defect(tmp_path)
     for expected, add_defect in DEFECTS.items():
         events = [add_defect(event) if isinstance(event, WelfareListing) else event for event in history]
         assert any(expected in violation.message for violation in find_violations(events)), expected
+    point_count = sum(len(event.points) for event in history if isinstance(event, TrackListing))
+    assert point_count > sum(isinstance(event, PositionReport) for event in history) / 10 > 50
+    for name, add_defect in TRACK_DEFECTS.items():
+        events = [
+            replace(event, points=add_defect(event.points)) if isinstance(event, TrackListing) else event
+            for event in history
+        ]
+        assert any("the track of" in violation.message for violation in find_violations(events)), name

@@ -14,6 +14,7 @@ from cuesta.checker.intent import check_intent
 from cuesta.checker.radio_use import check_radio_use
 from cuesta.checker.safety import check_safety
 from cuesta.checker.status import check_status
+from cuesta.checker.tracks import check_tracks
 from cuesta.checker.welfare import check_welfare
 
 _CHECKS = (
@@ -26,6 +27,7 @@ _CHECKS = (
     check_airtime,
     check_radio_use,
     check_welfare,
+    check_tracks,
 )
 
 

@@ -15,10 +15,12 @@ from datetime import UTC, datetime
 from pathlib import Path
 from statistics import fmean
 
+import shapely
 from msgspec.structs import replace
 
 from cuesta.client.ranch import RanchClient
 from cuesta.cluster.local import LocalCluster
+from cuesta.geometry.geojson import format_geometry
 from cuesta.plurals import format_count
 from cuesta.protocol.fence import convert_to_degrees, snap_point
 from cuesta.schema.base import Geometry
@@ -43,6 +45,7 @@ from cuesta.simulator.world.messages import QueueRequest, QueueResponse
 from cuesta.simulator.world.projection import Projection
 
 _DISCOVERY_INTERVAL_S = 3.0
+_BOUNDARY_MARGIN_DEG = 0.002
 # A ranch can have several cell clocks here, so none of them can serve its timers.
 _OPTIONS = RunOptions(policy={"rx1_delay_s": "0", "group_delivery": False})
 
@@ -80,13 +83,18 @@ class InteractiveFleet:
             await self._register_ranches(past, is_planned=True)
 
     async def _register_ranches(self, scenario: Scenario, *, is_planned: bool) -> None:
-        """The edits become paddocks. Each herd gets its first, and if `is_planned` later the others."""
+        """The edits become paddocks in a boundary. Each herd gets its first, and if `is_planned` later the others."""
         for layout in build_layout(scenario):
             for ranch in layout.ranches:
                 await register_ranch(self.client.select_ranch(ranch.ranch_id), ranch, queue_limit=None)
         paddock_counts: Counter[str] = Counter()
         fenced_herds = set()
-        for edit in plan_edits(scenario):
+        edits = plan_edits(scenario)
+        for ranch_id in {edit.ranch_id for edit in edits}:
+            outline = _enclose_paddocks([edit.to_geojson() for edit in edits if edit.ranch_id == ranch_id])
+            request = FeatureRequest(name="Home parcel", geometry=outline)
+            await self.client.select_ranch(ranch_id).put_feature("boundary", "home", request)
+        for edit in edits:
             ranch_client = self.client.select_ranch(edit.ranch_id)
             paddock_counts[edit.ranch_id] += 1
             number = paddock_counts[edit.ranch_id]
@@ -217,6 +225,11 @@ async def _find_pasture(ranch: RanchClient, herd_id: str) -> Geometry | None:
     ]
     geometries += [paddock.geometry async for paddock in ranch.list_features("paddock")]
     return geometries[0] if geometries else None
+
+
+def _enclose_paddocks(paddocks: list[Geometry]) -> Geometry:
+    hull = shapely.GeometryCollection(list(map(shapely.geometry.shape, paddocks))).convex_hull
+    return format_geometry(hull.buffer(_BOUNDARY_MARGIN_DEG, join_style="mitre"))
 
 
 def _compute_center(polygon: Geometry) -> tuple[float, float]:
