@@ -27,7 +27,6 @@ from tests.support.api import (
     expect_refusal,
     join_by_invitation,
 )
-from tests.support.storage import build_contact
 
 
 def advance_time(ranch, duration_s):
@@ -37,10 +36,10 @@ def advance_time(ranch, duration_s):
 async def report_position(ranch, dev_eui, longitude, delay_s=0, after_s=300):
     advance_time(ranch, after_s)
     position = longitude * GRID_UNITS_PER_DEGREE, -1
-    contact = build_contact(dev_eui, ranch.now, position=position, position_sent_at=ranch.now - delay_s)
-    await append_positions(ranch.database, {ranch.id: (ranch.now, encode_entries([contact]))})
+    fix = dev_eui, ranch.now - delay_s, position
+    await append_positions(ranch.database, {ranch.id: (ranch.now, encode_entries([fix]))})
     advance_time(ranch, 10)
-    return contact
+    return fix
 
 
 async def list_longitudes(ranch, name, *times):
@@ -55,16 +54,16 @@ async def count_rows(ranch, table):
 @pytest.mark.parametrize("is_packed", [False, True])
 async def test_a_track_has_each_position_once_at_the_time_of_its_report(ranch, is_packed):
     cow, other = ranch.dev_euis[:2]
-    contacts = [await report_position(ranch, cow, index, after_s=1500) for index in range(1, 6)]
+    fixes = [await report_position(ranch, cow, index, after_s=1500) for index in range(1, 6)]
     await report_position(ranch, other, 99)
     await report_position(ranch, cow, -7, delay_s=2000)
-    await append_positions(ranch.database, {ranch.id: (ranch.now, encode_entries(contacts[1:3]))})
+    await append_positions(ranch.database, {ranch.id: (ranch.now, encode_entries(fixes[1:3]))})
     if is_packed:
         advance_time(ranch, HOUR_S)
         await pack_positions(ranch.database, ranch.id, ranch.now)
         assert await count_rows(ranch, "recent_positions") == 0
     assert await list_longitudes(ranch, cow) == [1, 2, 3, 4, -7, 5]
-    start, end = (datetime.fromtimestamp(int(contacts[index].seen_at), UTC) for index in (1, 3))
+    start, end = (datetime.fromtimestamp(int(fixes[index][1]), UTC) for index in (1, 3))
     track = await ranch.client.get_track(cow.lower(), start, end)
     assert [item.position.longitude for item in track.items] == [2, 3, 4]
     assert (track.items[0].time, track.items[0].dev_eui) == (start, cow)

@@ -21,18 +21,17 @@ from tests.support.browser import (
 )
 from tests.support.console_ranch import ORIGIN, get_dawn
 from tests.support.shapes import convert_offset
-from tests.support.storage import build_contact
 
 
 def add_walk(ranch, animal_id, times, seed=1):
     """Add positions of a walk in the paddock Home."""
-    generator, east_m, north_m, contacts = random.Random(seed), 150, 150, []
+    generator, east_m, north_m, fixes = random.Random(seed), 150, 150, []
     for each in times:
         east_m = min(max(east_m + generator.gauss(0, 25), 10), 390)
         north_m = min(max(north_m + generator.gauss(0, 25), 10), 290)
         point = snap_point(*convert_offset(east_m, north_m, origin=ORIGIN))
-        contacts.append(build_contact(ranch.dev_euis[animal_id], each, position=point, position_sent_at=each))
-    entries = {ranch.id: (time.time(), encode_entries(contacts))}
+        fixes.append((ranch.dev_euis[animal_id], each, point))
+    entries = {ranch.id: (time.time(), encode_entries(fixes))}
     ranch.run_with_database(lambda database: append_positions(database, entries))
 
 

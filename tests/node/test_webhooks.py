@@ -373,3 +373,16 @@ async def test_every_node_shows_the_trace_of_a_collar_whose_downlinks_are_reject
     output = await asyncio.to_thread(subprocess.check_output, arguments, env=environment, text=True)
     assert "rejects downlinks to this collar" in output
     assert "returned 404" in output
+
+
+async def test_a_burst_of_reports_keeps_every_position(collar):
+    report_count = 20
+    collar.timestamp = time.time() - (report_count + 1) * UPLINK_INTERVAL_S
+    for _ in range(report_count):
+        assert await collar.send_uplink() == 204
+
+    async def has_last_position():
+        items = (await collar.ranch.get_track(collar.dev_eui)).items
+        return items and items[-1].time.timestamp() > collar.timestamp - 1 and items
+
+    assert len(await wait_until("the track has the last position", has_last_position)) == report_count

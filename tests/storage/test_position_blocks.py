@@ -8,7 +8,6 @@ from cuesta.node.commits.position_buffer import PositionBuffer
 from cuesta.protocol.fence import HALF_TURN, MAX_LATITUDE
 from cuesta.storage.tracks import blocks
 from cuesta.storage.tracks.blocks import HOUR_S, build_blocks, decode_block, encode_entries
-from tests.support.storage import build_contact
 
 DEV_EUIS = st.sampled_from([0, 1, 2**63 - 1, 2**63, 2**64 - 1]) | st.integers(0, 2**64 - 1)
 TIMES = st.integers(1, 2 * HOUR_S) | st.integers(1, 2**40)
@@ -17,8 +16,7 @@ POINTS = st.tuples(st.integers(-HALF_TURN, HALF_TURN), st.integers(-MAX_LATITUDE
 
 def encode_positions(positions):
     return encode_entries(
-        build_contact(f"{dev_eui:016X}", time, position=point, position_sent_at=time + 0.5)
-        for (dev_eui, time), point in positions.items()
+        (f"{dev_eui:016X}", time + 0.5, point) for (dev_eui, time), point in positions.items()
     )
 
 

@@ -146,6 +146,7 @@ class CellRun:
     def _handle_webhook(self, webhook: Webhook) -> None:
         reconciler = self.reconcilers[webhook.ranch_id]
         event = self._parse_webhook(webhook.body, webhook.content_type.encode(), webhook.query.encode())
+        reconciler.contacts.take_fixes()  # Nothing stores them, so they would accumulate.
         if event and (commands := reconciler.handle_event(event, EPOCH + webhook.time_s)):
             for claim in commands.claims:
                 reconciler.resolve_claim(claim, ClaimResult.RECORDED)

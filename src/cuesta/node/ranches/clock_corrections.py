@@ -50,6 +50,7 @@ class ClockCorrections:
                     await rewind_ranch(self._database, ranch_id, now, lead, correct_order_times)
                 if lead:
                     ranch.reconciler.drain_contacts()  # These would bring the wrong times back.
+                    ranch.reconciler.contacts.take_fixes()
                 ranch.invalidate()
                 logger.warning("ranch_time_corrected", ranch_id=ranch_id)
             self._leads.pop(ranch_id, None)

@@ -455,7 +455,8 @@ class Ranches:
 
     def drain_contacts(self, ranch: LoadedRanch, routine_fraction: float = 1.0) -> None:
         contacts = ranch.reconciler.drain_contacts(routine_fraction)
-        self.unwritten_positions.add_entries(ranch.ranch_id, encode_entries(contacts))
+        fixes = ranch.reconciler.contacts.take_fixes()
+        self.unwritten_positions.add_entries(ranch.ranch_id, encode_entries(fixes))
         for contact in contacts:
             drained = structs.replace(contact, ranch_id=ranch.ranch_id)
             if (unwritten := self.unwritten_contacts.setdefault(contact.dev_eui, drained)) is not drained:

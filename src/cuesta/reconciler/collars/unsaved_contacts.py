@@ -4,7 +4,8 @@ import math
 from itertools import islice
 
 from cuesta.domain.status import SILENCE_S
-from cuesta.protocol.records import Condition
+from cuesta.protocol.fence import Point
+from cuesta.protocol.records import CollarRecord, Condition
 from cuesta.protocol.report import Containment
 from cuesta.reconciler.collars.state import CollarState
 
@@ -17,6 +18,8 @@ class UnsavedContacts:
     def __init__(self) -> None:
         self._urgent: dict[str, CollarState] = {}
         self._routine: dict[str, CollarState] = {}  # The collar that has waited longest is first.
+        # A contact has only its collar's latest position, and a burst of webhooks can bring many.
+        self._fixes: list[tuple[CollarRecord, float | None, Point | None]] = []
 
     def __bool__(self) -> bool:
         return bool(self._urgent or self._routine)
@@ -55,12 +58,15 @@ class UnsavedContacts:
         ends_silence = collar.contact_at > previous_seen_at + MAX_ROUTINE_INTERVAL_S
         if status_hash != collar.status_hash or may_be_unfenced or ends_silence:
             collar.status_hash = status_hash
+            self._fixes.append((collar.record, observation.position_sent_at, observation.position))
             self.add_urgent_contact(collar)
         else:
             self.add_routine_contact(collar)
 
     def add_routine_contact(self, collar: CollarState) -> None:
-        if (dev_eui := collar.record.dev_eui) not in self._urgent:
+        record, observation = collar.record, collar.observation
+        self._fixes.append((record, observation.position_sent_at, observation.position))
+        if (dev_eui := record.dev_eui) not in self._urgent:
             self._routine[dev_eui] = collar
 
     def add_urgent_contact(self, collar: CollarState) -> None:
@@ -70,6 +76,15 @@ class UnsavedContacts:
     def remove_collar(self, dev_eui: str) -> None:
         self._urgent.pop(dev_eui, None)
         self._routine.pop(dev_eui, None)
+
+    def take_fixes(self) -> list[tuple[str, float, Point]]:
+        """Remove and return the DevEUI, time and position of each contact so far. A fix can be repeated."""
+        fixes, self._fixes = self._fixes, []
+        return [
+            (record.dev_eui, sent_at, position)
+            for record, sent_at, position in fixes
+            if position and sent_at and (record.is_stolen or not record.is_retired)
+        ]
 
     def take_collars(self, routine_fraction: float) -> list[CollarState]:
         """Remove and return the urgent collars, and the oldest `routine_fraction` of the rest."""

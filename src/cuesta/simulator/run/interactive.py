@@ -83,7 +83,7 @@ class InteractiveFleet:
             await self._register_ranches(past, is_planned=True)
 
     async def _register_ranches(self, scenario: Scenario, *, is_planned: bool) -> None:
-        """The edits become paddocks in a boundary. Each herd gets its first, and if `is_planned` later the others."""
+        """The edits become paddocks. Each herd gets its first, and if `is_planned` later the others."""
         for layout in build_layout(scenario):
             for ranch in layout.ranches:
                 await register_ranch(self.client.select_ranch(ranch.ranch_id), ranch, queue_limit=None)

@@ -8,7 +8,7 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
-from cuesta.protocol.records import Contact
+from cuesta.protocol.fence import Point
 
 HOUR_S = 3600
 MAX_BLOCK_POSITION_COUNT = 4096
@@ -27,14 +27,9 @@ class Block(NamedTuple):
     data: bytes
 
 
-def encode_entries(contacts: Iterable[Contact]) -> bytes:
-    return b"".join(
-        [
-            _ENTRY.pack(int(contact.dev_eui, 16), int(contact.position_sent_at), *contact.position)
-            for contact in contacts
-            if contact.position and contact.position_sent_at
-        ]
-    )
+def encode_entries(fixes: Iterable[tuple[str, float, Point]]) -> bytes:
+    """Each fix has a DevEUI, a time and a position."""
+    return b"".join([_ENTRY.pack(int(dev_eui, 16), int(time), *point) for dev_eui, time, point in fixes])
 
 
 def decode_entries(entries: bytes) -> Positions:

@@ -48,9 +48,11 @@ async def fetch_track(
     """Return the positions that were reported during `periods`, from `start` to `end`.
 
     A transfer hides all earlier positions of its collar, also before they are erased. If `name` is the
-    DevEUI of a stolen collar, the track continues after the theft, when it may be on no animal.
+    DevEUI of the collar, the track also has what the collar reported before its registration, in webhooks
+    that were delayed, and after its theft.
     """
     points, fences = set(), []
+    first = min(periods, key=lambda period: period.started_at)
     for dev_eui in {period.dev_eui for period in periods}:
         [(erased_at, stolen_at)] = await ranch.connection.fetch(_SELECT_LIMITS, ranch.ranch_id, dev_eui)
         spans = join_spans(
@@ -63,6 +65,8 @@ async def fetch_track(
         fences += await fetch_track_fences(ranch, dev_eui, spans)
         if dev_eui == name.upper() and (stolen_at or math.inf) <= end:
             spans.append(Span(math.floor(max(stolen_at, start)), end))
+        if dev_eui == name.upper() == first.dev_eui and not erased_at and start < first.started_at:
+            spans.append(Span(math.floor(start), min(first.started_at, end)))
         if spans:
             points.update(await _fetch_collar_points(ranch, dev_eui, spans))
     return StoredTrack(sorted(points), sorted(fences, key=lambda fence: fence[:4]))
