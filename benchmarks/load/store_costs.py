@@ -115,6 +115,7 @@ def main():
     parser.add_argument("--cores", type=int, default=6)
     parser.add_argument("--duration", type=int, default=20, help="Of the warm-up, and of the measurement.")
     parser.add_argument("--statements", type=int, default=0, help="How many of the costliest to list.")
+    parser.add_argument("--first-contacts", action="store_true", help="No collar has reported before.")
     parser.add_argument("--wal", action="store_true")
     parser.add_argument("--consoles", type=int, default=0)
     parser.add_argument("--set", action="append", default=[], help="NAME=VALUE, a PostgreSQL parameter.")
@@ -134,7 +135,11 @@ def main():
     schedule = ((measure_costs, (len(rates) - 1) * duration_s, duration_s),)
     case = Case(rates, duration_s, schedule, arguments.collars, arguments.nodes, arguments.cores)
     report = run_case(
-        case, arguments.dialect, group_fraction=arguments.group_fraction, console_count=arguments.consoles
+        case,
+        arguments.dialect,
+        group_fraction=arguments.group_fraction,
+        console_count=arguments.consoles,
+        warms_up=not arguments.first_contacts,
     )
     for phase in report.phases:
         print_phase(phase, duration_s)

@@ -94,7 +94,9 @@ def build_environment_by_ranch(ranches, traffic, key, queue_urls, broker_urls):
     }
 
 
-def run_case(case, dialect, seed=1, prints_timeline=False, group_fraction=0.0, console_count=0):
+def run_case(
+    case, dialect, seed=1, prints_timeline=False, group_fraction=0.0, console_count=0, warms_up=True
+):
     cpus = os.sched_getaffinity(0)
     timeline = Timeline()
     duration_s = len(case.rates) * case.phase_duration_s
@@ -117,7 +119,7 @@ def run_case(case, dialect, seed=1, prints_timeline=False, group_fraction=0.0, c
             disturb_cluster=partial(disturbances.run_schedule, schedule),
         ),
         large_ranch_size=case.large_ranch_size,
-        warms_up=True,
+        warms_up=warms_up,
         console_count=console_count,
     )
     try:
