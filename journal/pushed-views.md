@@ -75,6 +75,32 @@ Two changes followed. Collars are encoded without pydantic, and reading a ranch'
 two thirds of the estimates' time. They were not timed apart. What remains is mostly one TLS write and one relayed call for each message, of
 which the heartbeats are the majority. Letting nginx reach the stream worker directly would remove the relay.
 
+## A log of routine contacts
+
+At three million collars, the sweep was the primary's top statement. It visited the contact of every watched collar, and then read and sent each changed collar whole. It also ran inside the tick, and so delayed statuses.
+
+| Option | Verdict |
+|---|---|
+| A row in `status_log` for each routine contact | A trigger costs about as much as the update itself. Not built. |
+| A log with each contact's values | About 60 bytes for each, and an old entry could overtake an erasure or a reload. Not built. |
+| The tracks' recent positions | They are 10 s late, in another transaction, and have no battery. Not built. |
+| **One row for each batch, with only the DevEUIs** | A sweep reads seven columns of those collars in its own snapshot, so a superfluous or repeated entry is harmless. |
+
+A message carries those columns as `telemetry`. Without the scan, a cursor is right only if everything else is logged too, so the triggers now log every other update of a collar or a contact. A view keeps each collar's
+last contact time, from which it finds the onset of silence. A few facts depend on a report's time, such as a report of an older version after a receipt. Collars that can have one are marked when they are read, and are then read whole.
+
+Two simultaneous runs had 300,000 collars, 1,500 uplinks a second and 1,000 consoles, at a load average of 70:
+
+| | Before | After |
+|---|---|---|
+| The scan, and reading the changed collars, in cores | 0.159 | 0.015 |
+| API workers, in cores | 0.238 | 0.229 |
+| The `console` p99 of two phases, in s | 0.86, 1.14 | 0.86, 0.90 |
+
+**Wrong guess:** that the workers would gain as much. A profile of a stream worker is flat: a third is reloads, a third ticks, and a tenth relaying. In the node, a sixth of the samples are the one TCP write of each message.
+
+The routine update first marked itself by inverting a new last column. PostgreSQL omits an updated row's unchanged end from the WAL, so that logged every status again. It now suspends the trigger with a setting of its transaction.
+
 ## Event streams
 
 Each idle stream polled its ranch every second. One statement now reads the last sequence number of all ranches with a stream. In

@@ -26,8 +26,27 @@ The guess that a narrow table would be cheaper was wrong. The cost is the index 
 - Those rules stay true if a row is written at least every 20 minutes, because silence starts at 15 and counts from 30. That is one upsert for 3.5 reports, or about 10 µs of the 25.
 - Each edit and status read would then unpack its ranch's last 20 minutes. That was estimated at 5 µs for each uplink, and not built.
 
-So the gain that remains is an estimated 10 µs in the store and as much in the node, unless silence becomes a fact that the owner writes. If the store's cost must fall further, that is the next step.
+So the gain that remains is an estimated 10 µs in the store and as much in the node, unless silence becomes a fact that the owner writes. It was [measured later](#the-log-measured).
 The positions do go to [packed blocks](tracks.md).
+
+### The log, measured
+
+The store's cost had not fallen, so the estimate was replaced by a prototype. `python -m benchmarks.contact_designs` has 220,000 collars on the replicated store. Each figure is the median of three rounds on a busy machine, in µs and bytes for each report.
+
+| Design | Primary | Both standbys | WAL |
+|---|---|---|---|
+| **A row update**, as in the product | 14.2 | 9.7 | 316 |
+| The same in half-empty pages, which are rarely pruned | 12.3 | 7.5 | 269 |
+| The same in an unlogged table | 11.1 | 0.3 | 0 |
+| Appending 10 s of a ranch's reports as one row | 2.4 | 1.6 | 223 |
+| and merging that log into the rows every 15 minutes | 5.1 | 3.5 | 110 |
+
+The log costs 12.6 µs instead of 23.9. But reading the positions of one herd then takes 1.6 ms instead of 0.2, and grows with the ranch. The benchmark's farmers make about 35 reads of positions for 7,500 uplinks, which adds 6.5 µs.
+**So the log would gain about 5 µs, of over 100, and it was again not built.** Silence as a written fact would allow an hourly merge, which saves 6 µs more, but a reader would then unpack four times as much.
+
+**Wrong guess:** that an entry has 22 bytes. To recognize a replay, a new owner needs the collar's uplink order, with up to 16 fingerprints, which the prototype takes as 140 bytes. The log therefore saves no WAL.
+
+Half-empty pages cannot be kept, because PostgreSQL has one fill factor for both inserts and pruning. An unlogged table is empty after a failover, and rebuilding three million rows would exceed the 20 s in which writes must resume.
 
 ### Who knows that a contact is routine?
 

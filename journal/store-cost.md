@@ -91,3 +91,60 @@ Four fifths of the busy sessions were waiting for their client.
 In the `takeover` case, two nodes inherit 100,000 collars. That took them under 4 s, but they then loaded 200,000 standby copies at full speed, and
 they stayed saturated for 10 s. Service was normal after 6 s. With standby copies limited to a fifth of the time it was normal after 4 s, and on
 `b119629` after 2, 3 and 3 s.
+
+## The second profile
+
+At a million collars and 15,000 uplinks a second, the store still cost as much as that of release 0.4.2, and the goal was 0.35 times that. These runs had half of that size:
+`store_costs --collars 500000 --rate 7500 --nodes 5 --statements 45 --wal`. Other work kept the 32 cores at a load average near 40. The costs that do not grow with the load weigh twice as much here as at full size.
+
+| µs per uplink | `014a94c4` | With first contacts as a list |
+|---|---|---|
+| Publishing and loading the first contacts of the warm-up | 25 | 0 |
+| The update of routine contacts | 19 | 16 |
+| The upsert, with its unfenced periods | 10 | 8 |
+| Receipts | 7 | 7 |
+| The progress of edits | 4 | 5 |
+| The periodic counts of animals and of lagging collars | 5 | 4 |
+| All other statements, and planning | 21 | 15 |
+| The sessions' time outside statements: the kernel, TLS and starting executors | 20 | 17 |
+| Replay on both standbys | 17 | 14 |
+| Sending and receiving WAL | 22 | 19 |
+| etcd, Patroni and the other processes | 31 | 28 |
+| **All of the store** | **181** | **132** |
+| Commits a second; WAL bytes per uplink | 259; 636 | 180; 497 |
+
+The first run was measured for 20 s and the second for 30 s, one after the other. Triggers write 13 bytes of WAL per uplink, and the packed names nothing. Of the second run's 497 bytes, 339 are updates and prunings of `contacts`.
+In `perf`, no function of PostgreSQL has over 6%. The largest are cache misses: the buffer table, B-tree comparisons and pinning.
+
+### First contacts
+
+**The benchmark's steady phases had mostly measured the warm-up's end.** Each first contact rewrote its row of `collars`, and made two nodes load the whole record again. That took one transaction for each ranch, and a node did
+four a second, so the backlog of 500,000 collars lasted over a minute. A revision now [lists the DevEUIs](bugs/first-contacts-in-a-failover.md), ten ranches to a statement, and the nodes read seven columns of each contact.
+
+Twenty ranches to a statement were tried. A node runs two loads at a time, so the loads then queued, ahead of those of edits. With five nodes and a million collars, their tail still cost 9 µs in the second phase.
+
+While every uplink is a first contact, the list gains nothing measurable: 447 and 454 µs in two simultaneous runs with `--first-contacts`, at a load average of 90. The upsert and its three following statements take 235 to 290 µs there.
+A first contact inserts five rows, with about ten index entries, and is then updated again. Since release 0.4.2, it has gained the `unknown` incident, the check for an earlier refitting, the entry in `status_log` and the index
+on `capabilities`. That release was not profiled, so these are only the probable cause of its lower cost. Setting `unfenced_since` in the insert and a statement-level trigger would save an estimated 12%, with a second copy of two rules.
+It was left, because a collar pays it once: 20 CPU minutes for three million.
+
+### The WAL
+
+**Wrong guess:** that 18.5 MB a second, or 1,230 bytes per uplink, was the steady rate. Between checkpoints it is 500 bytes. The rest is probably page images: registration and the warm-up write enough WAL to start a checkpoint, after which the load
+touches every page of `contacts` within seconds, and the publication touched every page of `collars`. A run of a million collars at 7,500 a second still had 145 bytes of images of `collars` per uplink.
+
+| Change | Gain by itself |
+|---|---|
+| `wal_compression = lz4` | With a checkpoint every 30 s, 2.4 MB a second instead of 3.7, and 364 µs instead of 387, in two simultaneous runs of 100,000 collars. The latter is within the noise. |
+| Stimulus counts are no longer a part of a contact. | A changed count no longer needs the upsert. Not measured, because the benchmark's collars give no stimuli. |
+| The [log of routine contacts](pushed-views.md#a-log-of-routine-contacts) | It **costs** 20 to 40 bytes of WAL per uplink, and no CPU time that a run could show. |
+
+### The progress of an edit
+
+For 110 collars, half of them confirmed, the statement took 1.75 ms in a loop. Omitting the contacts of confirmed collars made that 1.45, and computing and sorting seven facts instead of fifteen 1.15. These are the medians of three noisy passes.
+It still costs 10 µs for each collar of the edit. Counters would need a writer for silence, which no row records. A console does not pay this, because its view counts in memory.
+
+### What stands in the way
+
+The goal is 72 µs. At full size, etcd, Patroni and the flushes should take about 25, and routine contacts with their replay 27. That leaves 20 for edits, reads, receipts and checks, which take about 55, in pieces of at most 8.
+A [log instead of row updates](routine-reports.md#the-log-measured) would gain about 5. Huge pages for the shared buffers may help with the cache misses, but need a setting of the kernel, and were not tried.

@@ -9,7 +9,7 @@ that moment, it forgot the contact until the collar's next report. The standby n
 A saved first contact now raises its collar's revision under the ranch's lock, and that is repeated until it succeeds. Owner and standby
 then load it like any change, together with every change that was assessed without it. Polling for the contacts of unheard collars would
 have needed no write, but would never end for spare collars. The cost is at most one transaction per ranch and half second while collars
-are heard for the first time.
+are heard for the first time. The revision later came to [list the collars](../store-cost.md#first-contacts), instead of changing their rows.
 
 `test_the_owner_and_the_standby_learn_of_a_first_contact_that_an_edit_preceded` in `tests/storage/test_first_contacts.py` shows it.
 

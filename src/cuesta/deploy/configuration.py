@@ -38,6 +38,7 @@ POSTGRESQL_PARAMETERS = {
     "jit": "off",  # Compilation takes longer than the backend's queries do.
     "random_page_cost": "1.1",  # This cost assumes solid-state storage.
     "wal_init_zero": "off",  # Filling a new 16 MiB segment stalls all commits (journal/plan-model.md).
+    "wal_compression": "lz4",  # This halves the page images that follow a checkpoint (journal/store-cost.md).
     "default_toast_compression": "lz4",  # A long plan is rewritten by each edit.
     # The locks of a client that lost power or its network are released after about 10 s.
     "tcp_keepalives_idle": "4",
