@@ -53,6 +53,7 @@ before the first heard report. Overstating by a few pulses of a factory test is 
 
 - An overtaken report whose timestamp was in the future was first dropped as undatable. The first test on real nodes lost its counts. Only an *old* timestamp is ambiguous.
 - Delayed reports of a replaced collar were first ignored, as rare. Writing the checker showed that they are that collar's last word, so they now take the path of late receipts.
+- A node whose clock was days ahead booked counts on days that no read returns. The correction of the clock now moves them to the present day.
 - One SQL statement serves an animal, a herd and a ranch, with a limit of 4,000,000 days of animals. A month of one ranch of 100,000 then took 21.6 s, beyond the
   console's timeout. The limit is now 1,000,000, with a quick refusal. Sums for each herd and day would lift it, at the price of a second write path. No ranch is near that size.
 

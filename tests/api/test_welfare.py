@@ -9,9 +9,12 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from cuesta.api import welfare
+from cuesta.domain.clock_leads import ClockLead
 from cuesta.protocol.report import Containment, HandoverState
+from cuesta.reports.trackers import correct_order_times
 from cuesta.schema.collars import CollarReplacement, CollarTransfer, CollarUpdate
 from cuesta.schema.ranches import RanchRequest
+from cuesta.storage.escapes.clock_corrections import rewind_ranch
 from cuesta.storage.maintenance.retention import prune_history
 from cuesta.storage.welfare.writing import write_stimuli
 from tests.support.api import HERD_ID, allocate_dev_euis, assert_problem, collect_items, expect_refusal
@@ -265,3 +268,14 @@ async def test_a_signed_proof_can_include_the_counts(ranch, run_as_farmer):
     assert (await ranch.send_request("GET", f"/proof?herd_id={HERD_ID}")).json["statement"]["stimuli"] is None
     reply = await ranch.send_request("GET", f"/proof?edit_id={edit.id}&stimuli=true")
     assert_problem(reply, 422, "invalid_request")
+
+
+async def test_the_counts_of_a_clock_that_was_ahead_return_to_the_present_day(ranch):
+    cow = ranch.dev_euis[0]
+    for values in (0, 1, 2, 1), (3, 1, 2, 1), (3, 2, 7, 3):
+        await report_at(ranch, cow, *values)
+    set_time(ranch, 0, 2)
+    await rewind_ranch(ranch.database, ranch.id, ranch.now, ClockLead(ranch.now, 0), correct_order_times)
+    assert await list_days(ranch, cow) == [(7, 3, 2)]
+    set_time(ranch, 1, 5)
+    assert await list_days(ranch, cow) == [(7, 3, 24), (None, None, 5)]

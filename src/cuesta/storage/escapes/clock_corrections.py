@@ -8,6 +8,7 @@ from cuesta.domain.timestamps import MAX_WEBHOOK_LATENCY_S
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, Connection, Database
 from cuesta.storage.escapes.escapes import correct_escape_times
 from cuesta.storage.ranches.transactions import write_ranch
+from cuesta.storage.welfare.clock_corrections import correct_stimulus_times
 
 # It takes an encoded uplink order, the lead and the present time, and returns the corrected order.
 OrderCorrection = Callable[[bytes, ClockLead, float], bytes]
@@ -71,6 +72,7 @@ async def rewind_ranch(
             now, await connection.fetchval(_SELECT_LATEST_DUE_TIME, ranch_id, ranch.plan_time) or 0
         )
         if lead and not await _has_skipped_times(connection, ranch_id, lead, now):
+            await correct_stimulus_times(connection, ranch_id, now)
             await _correct_reports(connection, ranch_id, lead, now, correct_order)
             for tables, time in ((_HISTORY_TIMES, plan_time), (_CONTACT_TIMES + _GAP_TIMES, now)):
                 for table, column, is_later in _list_columns(tables):

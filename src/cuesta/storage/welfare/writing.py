@@ -1,7 +1,7 @@
 """Adds batches of stimulus readings to the days of their animals."""
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from datetime import date
 from operator import attrgetter
 
@@ -60,6 +60,10 @@ _SUM_PULSES = """
 _NewPulses = defaultdict[tuple[str, date], list[tuple[str, str, DayCount]]]
 
 
+async def lock_stimuli(connection: Connection, ranch_ids: Iterable[str]) -> None:
+    await connection.execute(_LOCK_RANCHES, sorted(ranch_ids))
+
+
 async def write_stimuli(database: Database, readings: Mapping[str, Sequence[StimulusReading]]) -> None:
     """Apply the `readings` of each ranch id. A repetition changes nothing.
 
@@ -73,7 +77,7 @@ async def write_stimuli(database: Database, readings: Mapping[str, Sequence[Stim
     day_rows: list[tuple[object, ...]] = []
     new_pulses: _NewPulses = defaultdict(list)
     async with database.write(reuses_plans=True) as connection:
-        await connection.execute(_LOCK_RANCHES, sorted(readings))
+        await lock_stimuli(connection, readings)
         rows = await connection.fetch(_SELECT_COLLARS, sorted({dev_eui for dev_eui, _ in collar_readings}))
         for dev_eui, ranch_id, time_zone_name, stored_values, periods in rows:
             counters = stored = stored_values and Counters._make(stored_values)
