@@ -1,9 +1,11 @@
 import gzip
 
 import pytest
+from msgspec.structs import replace
 
 from cuesta.checker.events import HistoryError
-from cuesta.checker.history import SegmentWriter, read_history, write_history
+from cuesta.checker.history import SegmentWriter, read_history, read_segments, write_history
+from cuesta.checker.promises import check_history, check_segments
 from tests.support.histories import FENCE, HistoryBuilder
 
 
@@ -29,6 +31,25 @@ def write_segments(directory, *event_lists):
 
 def test_segments_are_read_in_order(tmp_path, events):
     assert list(read_history(write_segments(tmp_path, events[:3], [], events[3:]))) == events
+
+
+def test_checking_each_segment_gives_the_verdict_of_the_whole_history(tmp_path, events):
+    history = HistoryBuilder()
+    history.save_edit("A", 1, FENCE)
+    unconfirmed = [replace(event, ranch_id="other") for event in history.finish()]
+    path = write_segments(tmp_path, events, [], unconfirmed)
+    verdict = check_segments(read_segments(path))
+    assert verdict.violations
+    assert verdict == check_history(read_history(path))
+
+
+def test_a_ranch_in_two_segments_is_an_error(tmp_path, events):
+    with pytest.raises(HistoryError, match="second RanchCreation"):
+        check_segments(read_segments(write_segments(tmp_path, events, events)))
+    with pytest.raises(HistoryError, match="before its RanchCreation"):
+        check_segments(read_segments(write_segments(tmp_path, events, events[-1:])))
+    with pytest.raises(HistoryError, match="no events"):
+        check_segments(read_segments(write_segments(tmp_path)))
 
 
 def test_every_truncation_is_an_error(tmp_path, events):

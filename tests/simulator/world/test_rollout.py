@@ -43,6 +43,7 @@ def test_later_version_confirms_a_superseded_edit(events, tracker):
         tracker.record_ingestion(DEV_EUI, ReportedState(7, 0))
     assert list_confirmation_times(tracker) == [50, 50]
     assert tracker.is_converged() and tracker.count_confirmations() == 2
+    assert [tracker.count_confirmations(time_s) for time_s in (49, 50)] == [0, 2]
 
 
 def test_acknowledgement_may_precede_the_response_to_the_farmer(events, tracker):

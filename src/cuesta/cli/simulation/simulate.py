@@ -194,7 +194,7 @@ class _ProgressObserver:
         self._progress.console.print(message)
 
     def show_progress(self, time_s: float, confirmed_count: int, assignment_count: int) -> None:
-        description = f"Confirmed at minute {time_s / 60:3.0f}"
+        description = f"Confirmed at minute {round(time_s / 60):3}"
         if not self._progress.console.is_terminal and time.monotonic() > self._logged_at + _LOG_INTERVAL_S:
             self._logged_at = time.monotonic()
             self.show_message(f"{description}: {confirmed_count}/{assignment_count}")

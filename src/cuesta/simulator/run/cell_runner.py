@@ -7,6 +7,7 @@ from math import inf
 
 from cuesta.client.api import CuestaClient
 from cuesta.simulator.run.clock import CellClock, CellLimiter, TimePublisher
+from cuesta.simulator.run.deferral import Deferral
 from cuesta.simulator.run.farmer import Farmer
 from cuesta.simulator.run.operator import Operator
 from cuesta.simulator.run.readers import are_collars_synced
@@ -51,8 +52,7 @@ class ConnectedCell:
                 *ranch.unregistered_devices,
             )
         }
-        # An accelerated clock may send the uplink of a collar that awaits no fence this much later.
-        self.max_deferral_s = 0.0
+        self.deferral = Deferral()
         self._sender = sender
 
     def update_queue(self, request: QueueRequest) -> QueueResponse:
@@ -82,12 +82,8 @@ class ConnectedCell:
     def _handle_output(self, output: Output) -> None:
         if not isinstance(output, Webhook):
             return
-        if (
-            self.max_deferral_s
-            and output.event_type == "uplink"
-            and self.cell.rollout.is_idle(output.dev_eui)
-        ):
-            self.clock.defer_task(partial(self._deliver_webhook, output), self.max_deferral_s)
+        if max_delay_s := self.deferral.get_max_delay_s(output, self.cell.rollout):
+            self.clock.defer_task(partial(self._deliver_webhook, output), max_delay_s)
         else:
             self.clock.start_task(self._deliver_webhook(output))
 

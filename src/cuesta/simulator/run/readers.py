@@ -1,6 +1,7 @@
 """Status readers, which poll every node during a run, and the read-back at its end."""
 
 import asyncio
+import contextlib
 import random
 import time
 from collections import Counter
@@ -18,6 +19,7 @@ from cuesta.simulator.world.layout import RanchLayout
 STATUS_READS_PER_SECOND = 25  # The rate applies on each node, in wall-clock time.
 _RECENT_READ_PROBABILITY = 0.8  # A stale or premature status is most likely just around a change.
 _READ_BACK_SERVER = "load balancer"
+_CONTACT_WRITE_DELAY_S = 4.0  # This is eight times the interval between batches of contacts.
 _CONTACT_TIMEOUT_S = 10.0
 _CONTACT_POLL_INTERVAL_S = 0.2
 _CONTACT_RECOVERY_S = 3600.0  # Every reachable collar is heard again within this simulated time.
@@ -38,8 +40,7 @@ async def poll_status(
     async with CuestaClient(
         node_url, access.admin_token, retry=SINGLE_ATTEMPT, authority=access.node_authority
     ) as client:
-        while not stop.is_set():
-            await asyncio.sleep(random.expovariate(1 / interval_s))
+        while not await _wait_for_event(stop, random.expovariate(1 / interval_s)):
             if recorder.recent_collars and random.random() < _RECENT_READ_PROBABILITY:
                 ranch_id, dev_eui = random.choice(recorder.recent_collars)
             else:
@@ -84,6 +85,7 @@ async def read_back_ranch(client: CuestaClient, recorder: Recorder, ranch: Ranch
 
 async def wait_for_contacts(client: CuestaClient, recorder: Recorder, ranches: list[RanchLayout]) -> None:
     """Give the nodes time to save their last batch of contacts. The checker judges what remains missing."""
+    await asyncio.sleep(recorder.last_response_at + _CONTACT_WRITE_DELAY_S - time.monotonic())
     deadline = time.monotonic() + _CONTACT_TIMEOUT_S
     for ranch in ranches:
         expected_count = recorder.count_outside_animals(ranch)
@@ -119,6 +121,13 @@ async def read_back_animals(
             ),
         )
     )
+
+
+async def _wait_for_event(event: asyncio.Event, timeout_s: float) -> bool:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            await event.wait()
+    return event.is_set()
 
 
 async def _read_status(

@@ -40,7 +40,7 @@ class Recorder(SegmentWriter):
         # changed.
         self.recent_collars: deque[tuple[str, str]] = deque(maxlen=_RECENT_COLLAR_COUNT)
         self.registered_dev_euis: set[str] = set()
-        self.last_response_at = 0.0  # This is the monotonic time of the latest webhook with records.
+        self.last_response_at = 0.0  # This is the monotonic time of the latest webhook's response.
         self.operated_ranch_ids: set[str] = set()
         self._reported_versions: set[tuple[str, int, int]] = set()
         # These are the reports of the newest accepted run, by DevEUI.
@@ -144,6 +144,7 @@ class Recorder(SegmentWriter):
                 self.recent_collars.append((ranch_id, dev_eui))
 
     def record_webhook_response(self, webhook: Webhook, status: int | None) -> None:
+        self.last_response_at = time.monotonic()
         if self._retains_webhooks and is_success(status):
             self.retained_webhooks.append(webhook)
         if webhook.report and not webhook.report.is_faulty and is_success(status):
@@ -158,7 +159,7 @@ class Recorder(SegmentWriter):
         )
 
     def _record_records(self, webhook: Webhook, records: ReportedRecords, is_accepted: bool) -> None:
-        self.last_response_at = now = time.monotonic()
+        now = time.monotonic()
         time_s, position, counts, *states = records
         if position:
             self.write_event(

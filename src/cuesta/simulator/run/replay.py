@@ -40,6 +40,8 @@ class Replayer:
         self, client: CuestaClient, webhooks: list[Webhook]
     ) -> AsyncIterator[events.Replay]:
         """Yield one result for each ranch of `webhooks`."""
+        if not webhooks:
+            return
         ranch_ids = sorted({webhook.ranch_id for webhook in webhooks})
         *_, old_snapshots = await _fetch_snapshots_until_stable(client, ranch_ids)
         shuffled = iter(create_stream(self._scenario.seed, "replay").sample(webhooks, len(webhooks)))

@@ -37,6 +37,7 @@ from cuesta.simulator.run.worker_process import WorkerPool, start_worker_pool
 from cuesta.simulator.scenario import DEFAULT_NODE_COUNT, MAX_NODE_COUNT, Scenario
 from cuesta.simulator.world.edit_plan import plan_edits
 from cuesta.simulator.world.layout import build_layout
+from cuesta.simulator.world.results import CellResult
 
 _PROGRESS_INTERVAL_S = 0.5
 _MAX_SETUP_S_PER_COLLAR = 1e-4
@@ -53,33 +54,27 @@ async def run_simulation(
     scenario: Scenario, options: RunOptions, output_directory: Path, observer: RunObserver
 ) -> Report:
     """Run `scenario` on a new cluster, and write the report, the history and the cluster's logs."""
-    started_at = time.monotonic()
-    history_path = prepare_history_path(output_directory)
     simulation = _Simulation(scenario, options, observer)
+    history_path = prepare_history_path(output_directory)
     with tempfile.TemporaryDirectory(prefix="cuesta-") as scratch_directory, translate_errors():
-        results, verdicts, faults = await simulation.run_processes(Path(scratch_directory), history_path)
-    cells = [cell for result in results for cell in result.cells]
-    settings = {**options.policy, "clock": "accelerated" if options.is_accelerated else "real-time"}
-    report = summarize_run(scenario, cells, verdicts, settings, started_at, faults)
-    write_report(report, output_directory)
-    return report
+        return await simulation.run_processes(Path(scratch_directory), history_path)
 
 
 class _Simulation:
     def __init__(self, scenario: Scenario, options: RunOptions, observer: RunObserver) -> None:
+        self._started_at = time.monotonic()
+        self._requested_scenario = scenario
         self._options = options
         self._observer = observer
         self._layouts = build_layout(scenario)
         self._edits = plan_edits(scenario, self._layouts)
         self._worker_count = options.worker_count or len(os.sched_getaffinity(0)) // 2
-        self.node_count = scenario.backend.node_count or self._select_node_count(scenario)
-        self._scenario = replace(scenario, backend=replace(scenario.backend, node_count=self.node_count))
+        self._node_count = scenario.backend.node_count or self._select_node_count(scenario)
+        self._scenario = replace(scenario, backend=replace(scenario.backend, node_count=self._node_count))
         self._probes = Probes(self._scenario)
         self._queue_api_key = options.real_server.key if options.real_server else secrets.token_hex(16)
 
-    async def run_processes(
-        self, scratch_directory: Path, history_path: Path
-    ) -> tuple[list[WorkerResult], list[Verdict], list[FaultResult]]:
+    async def run_processes(self, scratch_directory: Path, history_path: Path) -> Report:
         scenario, key = self._scenario, self._queue_api_key
         node_clock = SharedClock(scratch_directory / "clock") if self._options.is_accelerated else None
         plans = self._plan_workers(scratch_directory, node_clock)
@@ -112,7 +107,19 @@ class _Simulation:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(cluster.stop())
                 verdicts = await workers.call_all(Worker.check_segment)
-            return results, verdicts, faults
+                cells = [cell for result in results for cell in result.cells]
+                return await asyncio.to_thread(
+                    self._write_report, cells, verdicts, faults, history_path.parent
+                )
+
+    def _write_report(
+        self, cells: list[CellResult], verdicts: list[Verdict], faults: list[FaultResult], directory: Path
+    ) -> Report:
+        options = self._options
+        settings = {**options.policy, "clock": "accelerated" if options.is_accelerated else "real-time"}
+        report = summarize_run(self._requested_scenario, cells, verdicts, settings, self._started_at, faults)
+        write_report(report, directory)
+        return report
 
     async def _run_scenario(
         self, cluster: LocalCluster, workers: WorkerPool[Worker]
@@ -188,7 +195,7 @@ class _Simulation:
                 scratch_directory / f"history-{index}.jsonl.gz",
                 self._queue_api_key,
                 concurrent_cell_count=math.ceil(
-                    _CONCURRENT_CELLS_PER_NODE * min(core_count, self.node_count) / worker_count
+                    _CONCURRENT_CELLS_PER_NODE * min(core_count, self._node_count) / worker_count
                 ),
                 status_interval_s=worker_count / STATUS_READS_PER_SECOND,
                 replays_webhooks=self._options.replays_webhooks,

@@ -23,6 +23,7 @@ from cuesta.schema.networks import NetworkRequest
 from cuesta.simulator.run.access import SINGLE_ATTEMPT, BackendAccess
 from cuesta.simulator.run.cell_runner import CellRunner
 from cuesta.simulator.run.clock import CellClock, CellLimiter
+from cuesta.simulator.run.deferral import Deferral
 from cuesta.simulator.run.deployment import build_network_request
 from cuesta.simulator.run.errors import SimulationError
 from cuesta.simulator.run.farmer import register_ranch
@@ -44,12 +45,11 @@ from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.layout import CellLayout, RanchLayout
 from cuesta.simulator.world.messages import GatewayStatistics, MulticastRequest, QueueRequest, QueueResponse
-from cuesta.simulator.world.network_server.tts import TtsServer
 from cuesta.simulator.world.results import CellResult
 
 FAST_WARMUP_DOWNLINKS_PER_MINUTE = 60
 FAST_WARMUP_END_S = -60.0  # The nodes then reload the network's ranches.
-_MIN_ANSWER_TIME_S = 2.0  # A deferred uplink leaves the backend and the server this long until RX1.
+_YOUNG_OBJECT_COUNT = 20_000  # Most of a webhook's objects are freed before a collection visits them.
 
 
 class WorkerPlan(Struct, frozen=True):
@@ -153,7 +153,7 @@ class Worker:
             cell = await self._create_cell(layout, edits, access.fleet_key, epoch)
             runner = CellRunner(cell, layout, sender, partial(self._publish_time, layout, epoch), recorder)
             if clock := plan.node_clock:
-                runner.max_deferral_s = _compute_max_deferral_s(plan.scenario)
+                runner.deferral = Deferral.from_scenario(plan.scenario)
                 for ranch in layout.ranches:
                     server = await serve_timers(clock.get_timer_address(ranch.ranch_id), runner.clock, epoch)
                     self._resources.callback(server.close)
@@ -179,6 +179,7 @@ class Worker:
         ]
         # A full collection of all collars would pause this process, and count as latency of the backend.
         gc.freeze()
+        gc.set_threshold(_YOUNG_OBJECT_COUNT)
 
     async def run_until(self, until_s: float, *, is_accelerated: bool) -> None:
         """Return when every cell has reached `until_s` or has finished, or when a later call takes over."""
@@ -233,10 +234,11 @@ class Worker:
                 self._recorder.write_event(replay)
             self._stop_readers.set()
             await asyncio.gather(*self._readers)
+            for ranch in self._ranches:
+                await read_back_ranch(client, self._recorder, ranch)
             await wait_for_contacts(client, self._recorder, self._ranches)
             for runner in self._runners:
                 for ranch in runner.layout.ranches:
-                    await read_back_ranch(client, self._recorder, ranch)
                     await read_back_animals(
                         client, self._recorder, self._plan.scenario, ranch.ranch_id, runner.cell.time_s
                     )
@@ -316,18 +318,6 @@ class Worker:
             if runner := self._runners_by_gateway_id.get(gateway_id):
                 return runner.request_multicast(request)
         return QueueResponse(200)  # The Things Stack accepts it, and drops it later.
-
-
-def _compute_max_deferral_s(scenario: Scenario) -> float:
-    """ChirpStack reads its queue 100 ms after the webhook, whenever RX1 is. A slow server needs the time.
-
-    A run with faults tests the backend's timing for every webhook.
-    """
-    server = scenario.network_server
-    if scenario.faults or server.dialect != "tts" or server.downlink_task_s or server.queue_api_delay_s:
-        return 0.0
-    rx1_delay_s = server.rx1_delay_s or TtsServer.default_rx1_delay_s
-    return max(0.0, rx1_delay_s - 2 * server.backhaul_delay_s - _MIN_ANSWER_TIME_S)
 
 
 async def _cancel_tasks(tasks: list[asyncio.Task[None]]) -> None:
