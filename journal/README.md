@@ -153,6 +153,8 @@ each named after its symptom.
 - [The collision rule and the structure of the radio model](radio-model.md)
 - [Accelerating time without hiding the backend's latency](simulated-time.md)
 - [The speed of the simulated cells](simulator-world-speed.md)
+- [Accelerating a large fleet](accelerated-large-fleets.md)
+- [A simulation on several hosts](simulation-on-several-hosts.md)
 - [A lower bound for rollout latency](lower-bound.md)
 - [What the history records, and how it is checked](history-checker.md)
 - [Checking P8](containment-check.md)

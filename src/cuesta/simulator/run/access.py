@@ -10,6 +10,8 @@ from cuesta.cluster.local import LocalCluster
 
 # This policy is for callers that record and repeat each attempt themselves.
 SINGLE_ATTEMPT = RetryPolicy(timeout_s=0, attempt_timeout_s=10)
+# Many workers that register or read back at once can get 429.
+BULK_RETRY = RetryPolicy(timeout_s=300, wait_for_queue=True)
 
 
 class BackendAccess(Struct, frozen=True):

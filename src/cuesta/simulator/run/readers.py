@@ -139,6 +139,8 @@ async def _read_status(
     except UnavailableError:
         return  # No answer is never a wrong answer.
     except ApiError as error:
+        if error.attempt.status == HTTPStatus.TOO_MANY_REQUESTS:
+            return
         if error.attempt.status != HTTPStatus.NOT_FOUND:
             raise
         recorder.record_missing_collar(ranch_id, dev_eui, started_at, node_url)

@@ -20,7 +20,7 @@ from cuesta.cluster.network.ports import LOOPBACK_HOST
 from cuesta.cluster.tasks import run_concurrently
 from cuesta.domain.network_ids import DEFAULT_NETWORK_ID
 from cuesta.schema.networks import NetworkRequest
-from cuesta.simulator.run.access import SINGLE_ATTEMPT, BackendAccess
+from cuesta.simulator.run.access import BULK_RETRY, SINGLE_ATTEMPT, BackendAccess
 from cuesta.simulator.run.cell_runner import CellRunner
 from cuesta.simulator.run.clock import CellClock, CellLimiter
 from cuesta.simulator.run.deferral import Deferral
@@ -120,7 +120,7 @@ class Worker:
 
     async def register_ranches(self, access: BackendAccess) -> None:
         queue_limit = self._plan.scenario.backend.ranch_queue_limit
-        async with access.create_client() as client:
+        async with access.create_client(BULK_RETRY) as client:
             if network_id := self._plan.stored_network_id:
                 request = self._build_network_request()
                 if self._plan.scenario.fast_warmup:
@@ -228,7 +228,7 @@ class Worker:
         """Stop all activity, read everything back, and close the history segment."""
         await run_concurrently(runner.clock.stop() for runner in self._runners)
         results = [runner.cell.get_result() for runner in self._runners]
-        async with self._resources, access.create_client() as client:
+        async with self._resources, access.create_client(BULK_RETRY) as client:
             self._replayer = Replayer(self._plan.scenario, self._select_token(access))
             async for replay in self._replayer.replay_webhooks(client, self._recorder.retained_webhooks):
                 self._recorder.write_event(replay)

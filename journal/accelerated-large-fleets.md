@@ -1,0 +1,38 @@
+# Accelerating a large fleet
+
+## Problem
+
+An accelerated `dawn` took two minutes by unicast, and three to seven with groups and their two hours of warm-up. The target was half of that,
+with the same results. Its progress line also read `Confirmed at minute -24: 27896/30000`: the minute was that of the slowest cell, and the count
+that of all cells, of which most had finished.
+
+That line was also the diagnosis. Three nodes were 90% busy, and 48 cells queued at them. A cell sends one webhook after another, so the largest waited for
+a queue of small ones at every uplink, and then finished alone. The profiles of a node and of a simulator process were flat.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Send the uplinks of idle collars together, at most 3 s late | Kept. The Things Stack's RX1 is 5 s after the uplink, so the backend can still answer each. It does nothing behind ChirpStack, which reads its queue after 100 ms. |
+| The same for transmit events, at most 1 s late | Kept. Every decision follows a webhook or a timer, and both send the held events first. |
+| The same for pending collars, at most 1 s late | **Rejected, because it changes the results.** See below. |
+| No cell runs more than 600 s ahead of the slowest | Kept. The small cells' load spreads over the whole run. |
+| One node for every two simulator processes, unless the scenario says otherwise or has faults | Kept: 8 on 32 cores. |
+| Each process checks its own segment of the history | Kept. It was [needed for several hosts](simulation-on-several-hosts.md) anyway. |
+| No idle waits at the end | Kept. A replay without webhooks slept for 4 s, and the slowest of 128 status readers for about 3 s. |
+| Shorten the warm-up | Not by default, because it changes the scenario. `fast_warmup` does it on request. |
+
+The kept options were not timed one by one.
+
+## A wrong guess: one second is harmless
+
+I expected a delay of up to 1 s, far inside RX1, to add half a second to each latency. On 32 cores it took unicast `dawn` from 123 s to 70 s.
+But in all three runs the p50 rose from 581 s to 660 s, and the downlinks per confirmation from 2.14 to 2.26. Single runs of 3,000 collars separate the causes:
+
+| Held back | p50, s | Downlinks per confirmation |
+|---|---|---|
+| Idle collars' uplinks | 817 | 2.13 |
+| Those, and transmit events | 809 | 2.12 |
+| Those of idle and of pending collars | 879 | 2.26 |
+
+So the backend itself delivers worse when webhooks arrive up to a second late and in bunches. A real network server can do that. I did not trace why.
