@@ -46,9 +46,11 @@ _START_PERIODS = f"""
     ) AS latest ON true
     WHERE dev_eui = ANY (string_to_array($2, ',')) AND latest.ended_at IS DISTINCT FROM 'Infinity'
     ORDER BY cohort_id, dev_eui  -- Finishes the lookups before the table grows.
-    RETURNING dev_eui, index > 1 AND (
-        SELECT {IS_REUSE} FROM periods former WHERE dev_eui = p.dev_eui AND index = p.index - 1
-    ) AS is_reused
+    RETURNING dev_eui, CASE WHEN index > 1
+        THEN (SELECT {IS_REUSE} FROM periods former WHERE dev_eui = p.dev_eui AND index = p.index - 1)
+        -- A node can write a contact after a restore has lost the collar's earlier registration.
+        ELSE EXISTS (SELECT FROM contacts WHERE dev_eui = p.dev_eui OFFSET 0)
+    END AS is_reused
 """
 
 _KEEP_ESCAPES = f"""
