@@ -85,18 +85,30 @@ async def test_webhooks_of_a_large_takeover_wait_only_for_loads_that_can_finish_
 
     monkeypatch.setattr(registry, "load_ranch", load_ranch)
     tasks = BackgroundTasks()
-    ranches = Ranches(Mock(delivery=DeliverySettings()), Mock(), Ownership("a"), tasks, Mock(), Mock())
+    ownership = Ownership("a")
+    ownership.add_ranches(map(str, range(100)))
+    ranches = Ranches(
+        Mock(delivery=DeliverySettings()),
+        Mock(fetch=AsyncMock(return_value=[])),
+        ownership,
+        tasks,
+        Mock(),
+        Mock(),
+    )
     may_load.set()
-    for index in range(100):
-        await ranches.start_load(ranches.activate(str(index)))
+    await ranches.poll_store()
     may_load.clear()
     ranches.invalidate_all()
     waits = [tasks.start(ranches.catch_up(ranch)) for ranch in ranches.list_all()]
     await asyncio.sleep(0)
     waiting_count = sum(not each.done() for each in waits)
-    assert 18 <= waiting_count <= 24
+    assert 10 <= waiting_count <= 24
     assert sum(ranch.must_catch_up for ranch in ranches.list_all()) == waiting_count
-    assert all(ranch.load_task for ranch in ranches.list_all())
+    may_load.set()
+    await ranches.start_load(ranches.list_all()[-1])  # An edit's load waits only behind those.
+    assert ranches.complete_load_count == 100 + waiting_count + 1
+    await ranches.poll_store()
+    assert not any(ranch.is_stale for ranch in ranches.list_all())
     await tasks.aclose()
 
 

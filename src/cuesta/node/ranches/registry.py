@@ -231,8 +231,7 @@ class Ranches:
     async def catch_up(self, ranch: LoadedRanch) -> None:
         """Wait until `ranch` is reloaded. Callers share one deadline, so an outage delays them only once."""
         if ranch.catch_up_deadline is None and self._would_load_late(ranch):
-            ranch.catch_up_deadline = time.monotonic()
-            self.start_load(ranch)
+            ranch.catch_up_deadline = time.monotonic()  # `poll_store` loads it, without a queue.
         deadline = ranch.catch_up_deadline = ranch.catch_up_deadline or time.monotonic() + CATCH_UP_TIMEOUT_S
         while ranch.is_stale and (remaining_s := deadline - time.monotonic()) > 0:
             await asyncio.wait(
@@ -243,11 +242,13 @@ class Ranches:
         """Return whether `ranch` has a copy, and its complete load would queue beyond `CATCH_UP_TIMEOUT_S`.
 
         A takeover of hundreds of ranches would otherwise hold all their webhooks, and release them at once.
+        An edit of one would also wait behind all their loads.
         """
         if ranch.revision is None or ranch.load_task or not ranch.needs_complete_load:
             return False
         queued_count = sum(each.needs_complete_load for each in self._loading_ranches)
-        return queued_count // self._load_slots.shared_count * self._mean_load_time_s > CATCH_UP_TIMEOUT_S
+        delay_s = queued_count // self._load_slots.shared_count * self._mean_load_time_s
+        return delay_s > CATCH_UP_TIMEOUT_S and self._ownership.is_held(ranch.ranch_id)
 
     @contextmanager
     def use_load_slots(self, slot_count: int) -> Iterator[None]:
