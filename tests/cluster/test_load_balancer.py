@@ -8,7 +8,9 @@ import asyncio
 import json
 
 import pytest
+from pyreqwest.client import ClientBuilder
 
+from cuesta.api.load_balancers import CHECK_PATH
 from cuesta.client.transport import Request, RetryPolicy, Transport
 from cuesta.cluster.local import LocalCluster
 from tests.support.cluster import send_request
@@ -70,6 +72,16 @@ async def test_api_requests_reach_another_node_without_webhook_traffic(cluster, 
     requests = [Request("GET", EDITS_PATH), Request("POST", EDITS_PATH, body=b"{}")]
     addresses = await asyncio.gather(*map(fetch_serving_address, cluster.urls, requests))
     assert cluster.nodes[owner_index].endpoint.address not in addresses
+
+
+@pytest.mark.parametrize("action", ["pause", "partition"])
+async def test_no_request_goes_to_a_silent_node_after_a_check(cluster, action):
+    owner_index = await find_serving_index(cluster, cluster.url + EDITS_PATH)
+    await cluster.inject_fault(action, "backend", owner_index)
+    async with ClientBuilder().no_proxy().build() as client:
+        await client.head(cluster.url + CHECK_PATH).build().send()
+    # Without an idempotency key, this request would wait for the silent node, and then fail.
+    assert await find_serving_index(cluster, cluster.url + EDITS_PATH) != owner_index
 
 
 async def test_edit_without_an_idempotency_key_is_not_repeated(cluster):

@@ -63,6 +63,16 @@ def test_a_refused_stream_is_repeated_only_after_its_retry_after(ranch, phone):
     phone.unroute_all(behavior="ignoreErrors")
 
 
+def test_a_stream_that_has_just_broken_off_resumes_without_the_change_feed(ranch, phone):
+    ranch.sign_in(phone)
+    follow_link(phone, "cows")
+    urls = []
+    phone.on("request", lambda request: urls.append(request.url))
+    with phone.expect_response("**/view/stream?*"):
+        phone.evaluate("dispatchEvent(new Event('online'))")
+    assert not any("/collar-changes" in url for url in urls)
+
+
 def test_no_verdict_is_shown_while_offline(ranch, desktop):
     ranch.move_herd("cows", "Home")
     ranch.send_uplink("Bella")
@@ -80,7 +90,8 @@ def test_a_dropped_stream_is_shown_as_stale_and_resumes_from_its_cursor(backend,
     ranch.sign_in(phone)
     follow_link(phone, "cows")
     expect(phone.locator(".gate")).to_contain_text("You may open the gate")
-    feed_responses = []
+    feed_responses, stream_urls = [], []
+    phone.on("request", lambda each: "/view/stream" in each.url and stream_urls.append(each.url))
     phone.on(
         "response", lambda each: "/collar-changes" in each.url and each.ok and feed_responses.append(each)
     )
@@ -91,8 +102,8 @@ def test_a_dropped_stream_is_shown_as_stale_and_resumes_from_its_cursor(backend,
     finally:
         backend.portal.call(backend.cluster.recover_fault, fault)
     expect(phone.locator(".gate")).to_contain_text("You may open the gate")
-    pages = [response.json() for response in feed_responses]
-    assert pages and not any(page["is_reset"] for page in pages)
+    assert stream_urls and all(re.search(r"[?&]cursor=[^&]", url) for url in stream_urls)
+    assert not any(response.json()["is_reset"] for response in feed_responses)
 
 
 def test_an_open_ranch_sends_no_requests(ranch, phone):

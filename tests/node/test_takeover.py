@@ -65,20 +65,19 @@ async def test_the_standby_takes_over_and_the_owner_catches_up_before_it_answers
     await collar.confirm_new_edit(owner.url)
 
 
-@pytest.mark.parametrize("action", ["pause", "partition"])
-async def test_a_load_balancer_drops_a_silent_node_without_an_api_request(harness, collar, action):
-    node, (load_balancer, *_) = collar.list_nodes()[0], harness.cluster.load_balancers
-    log_offset = load_balancer.log_path.stat().st_size
+async def test_a_load_balancer_is_asked_to_check_its_nodes_while_one_is_silent(harness, collar):
+    silent_node = collar.list_nodes()[0]
+    node = collar.list_nodes()[1]
 
-    async def has_timed_out():
-        lines = load_balancer.log_path.read_bytes()[log_offset:].decode().splitlines()
-        return any("timed out" in line and f"{node.endpoint.address}/load-balancer" in line for line in lines)
+    async def get_check_count():
+        return (await harness.get_metrics(node))["cuesta_load_balancer_checks_total",]
 
-    async with harness.inject_fault(action, node):
-        await wait_until("nginx has checked the node", has_timed_out)
-        async with CuestaClient(load_balancer.url, harness.cluster.secrets.admin_token) as client:
-            await asyncio.gather(*(client.get_identity() for _ in range(20)))  # Each goes to a random node.
-        assert b"/v1/" not in load_balancer.log_path.read_bytes()[log_offset:]
+    async def is_checked():
+        return await get_check_count() > check_count
+
+    check_count = await get_check_count()
+    async with harness.inject_fault("pause", silent_node):
+        await wait_until("a load balancer has checked the node", is_checked)
 
 
 @pytest.mark.parametrize("is_heard", [True, pytest.param(False, marks=WAITS_FOR_FIRST_CONTACT)])

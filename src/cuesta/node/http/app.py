@@ -57,6 +57,7 @@ class NodeApp:
 
     async def _pass_check(self, scope: Scope, receive: Receive) -> Response:
         """After this status, nginx checks the next node without counting a failure."""
+        self._node.metrics.load_balancer_checks.inc()
         return Response(status_code=HTTPStatus.NOT_FOUND)
 
     async def _get_readiness(self, scope: Scope, receive: Receive) -> Response:

@@ -20,6 +20,9 @@ class Metrics:
         )
         self.group_frames = self._add_counter("group_frames", "Group frames given to the network.")
         self.receipt_claims = self._add_counter("receipt_claims", "Acknowledgements sent to the database.")
+        self.load_balancer_checks = Counter(
+            "cuesta_load_balancer_checks", "Checks by a load balancer.", registry=self.registry
+        )
         self.api_responses = Counter(
             "cuesta_api_responses", "Responses of the public API.", ["status"], registry=self.registry
         )

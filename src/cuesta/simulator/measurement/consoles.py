@@ -14,9 +14,10 @@ from cuesta.cluster.tasks import run_concurrently
 from cuesta.simulator.measurement.samples import Samples
 from cuesta.simulator.run.errors import SimulationError
 
-# The next four constants restate subscription.js, ranch-store.js and api.js of the console.
+# The next five constants restate subscription.js, ranch-store.js and api.js of the console.
 RETRY_DELAY_S = 2.0
 MAX_STREAM_DURATION_S = 1800
+MAX_RESUMED_AGE_S = 60.0
 FEATURE_COLLECTIONS = "paddocks", "hazards", "water-points"
 PAGE_SIZE = "10000"
 
@@ -60,6 +61,7 @@ class Console:
         self._transport = transport
         self._path = f"/v1/ranches/{ranch_id}"
         self._feed_query: dict[str, str] = {}
+        self._resumable_until = 0.0
         self._unshown_collars: list[_Collar] = []
         self._map_revision: str | None = None
         self._confirmed_versions: dict[str, int] = {}
@@ -79,7 +81,8 @@ class Console:
             await asyncio.sleep(max(started_at + delay_s - time.monotonic(), retry_after_s))
 
     async def _follow_stream(self, duration_s: int) -> None:
-        await self._fetch_missed_collars()
+        if time.monotonic() > self._resumable_until:
+            await self._fetch_missed_collars()
         request = Request(
             "GET", f"{self._path}/view/stream", self._feed_query | {"duration_s": str(duration_s)}
         )
@@ -95,6 +98,8 @@ class Console:
                 self._unshown_collars += update.collars
                 self._show_collars()
                 self.has_loaded.set()
+                self._resumable_until = time.monotonic() + MAX_RESUMED_AGE_S
+        self._resumable_until = 0.0
 
     async def _fetch_missed_collars(self) -> None:
         """The console shows them with the stream's first message."""

@@ -10,11 +10,14 @@ import { Subscription } from "./subscription.js";
 
 // The next stream returns to the ranch's node, if a failure had diverted this one.
 const MAX_STREAM_DURATION_S = 1800;
+// A failed machine drops thousands of streams at once, and each read of the change feed scans a ranch.
+const MAX_RESUMED_AGE_MS = 60_000;
 
 export class RanchStore {
   #api;
   #ranchId;
   #copy = new CollarCopy();
+  #resumableUntil = 0; // Until then, a new stream brings the missed collars without the change feed.
   #isBehindBufferingProxy = null; // This is unknown until the first stream has a message or times out.
 
   constructor(api, ranchId, signal, onChange) {
@@ -53,14 +56,17 @@ export class RanchStore {
   }
 
   async *#followView(signal) {
-    await this.#loadMissedCollars(signal);
+    const remainingMs = this.#resumableUntil - Date.now();
+    if (remainingMs <= 0 || remainingMs > MAX_RESUMED_AGE_MS) await this.#loadMissedCollars(signal);
     const herdsById = new Map();
     const requestedAt = Date.now(); // Unlike performance.now(), this advances while the device sleeps.
     for await (const update of this.#receiveUpdates(signal)) {
       this.#copy.applyChanges({ ...update, items: update.collars, removed: update.removed_collars });
       applyHerdChanges(herdsById, update);
+      this.#resumableUntil = Date.now() + MAX_RESUMED_AGE_MS;
       yield { data: await this.#buildState(update, herdsById), readAt: requestedAt + 1000 * update.elapsed_s };
     }
+    this.#resumableUntil = 0; // The server ends a stream if too many collars have changed.
   }
 
   /** Some proxies deliver nothing of a response until it has ended. Each stream then has only one message. */
