@@ -1,9 +1,8 @@
 """Releases every ranch of the dawn benchmark's fleet with one request, in the middle of its load.
 
-    python -m benchmarks.area_release [--collars 417000] [--nodes 6] [--rate 7500]
+    python -m benchmarks.area_release [--collars 417000] [--ranches 1000] [--nodes 6] [--rate 7500]
 
-417,000 collars are 1,000 ranches, and 2,917,000 are 7,000. The final verification does not know of
-the release, so the script checks the database instead.
+The final verification does not know of the release, so the script checks the database instead.
 """
 
 import argparse
@@ -13,6 +12,7 @@ import time
 
 import uvloop
 
+from cuesta.bench import plan
 from cuesta.bench.plan import LoadPlan, Traffic
 from cuesta.bench.run import BenchOptions, run_bench
 from cuesta.bench.setups import LocalSetup
@@ -22,7 +22,7 @@ from cuesta.schema.releases import CooperativeReleaseRequest
 from cuesta.storage.connection.primary import open_connection
 
 DAWN_UPLINKS_PER_COLLAR_S = 1100 / 60_000
-UPLINKS_PER_GENERATOR_S = 2000
+UPLINKS_PER_GENERATOR_S = 1500
 SELECT_STATE = """
     SELECT count(*) FILTER (WHERE is_pending), count(change_id), count(error_code) FROM release_tasks
 """
@@ -71,11 +71,13 @@ async def release_fleet(cluster, phase_duration_s, started_at):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--collars", type=int, default=417_000)
+    parser.add_argument("--ranches", type=int, default=1000)
     parser.add_argument("--nodes", type=int, default=6)
     parser.add_argument("--database-nodes", type=int, default=3)
     parser.add_argument("--rate", type=int, help="Uplinks per second. Default: those of this fleet's dawn.")
     parser.add_argument("--duration", type=int, default=15, help="The seconds of each of three phases.")
     arguments = parser.parse_args()
+    plan.COLLARS_PER_RANCH = arguments.collars / arguments.ranches
     rate = arguments.rate or round(DAWN_UPLINKS_PER_COLLAR_S * arguments.collars)
     generator_count = math.ceil(
         max(rate / UPLINKS_PER_GENERATOR_S, arguments.collars / COLLARS_PER_GENERATOR)
