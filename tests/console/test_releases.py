@@ -127,3 +127,18 @@ def test_whole_ranches_are_released_in_spanish(browser, fenced_ranch):
         expect(page.locator(".panel")).to_contain_text("0 de 4 animales están libres")
         check_spanish_page(page, "emergency-progress")
     assert list_released_ids(fenced_ranch) == ["bulls", "cows"]
+
+
+def test_a_manager_adds_a_destination_of_the_cooperative(ranch, phone):
+    open_selection(phone, ranch, ["More"])
+    follow_link(phone, "Notifications")
+    click_button(phone, "Add destination")
+    phone.get_by_label("Name").fill("Duty")
+    phone.get_by_label("Belongs to").select_option(label="The whole staff")
+    phone.get_by_label("Apprise URL").fill(ranch.console_url)
+    click_button(phone, "Save")
+    confirm_dialog(phone, "Close")
+
+    expect(phone.get_by_role("article")).to_contain_text("The whole staff")
+    check_screen(phone, "cooperative-notifications")
+    assert ranch.list_items("destinations") == []
