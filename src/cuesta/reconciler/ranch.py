@@ -505,6 +505,13 @@ class RanchReconciler:
             and self._offer_command(collar, uplink, now, may_skip_delivery=not delivery)
         ):
             return
+        elif setup and delivery and self.groups.choose_late_setup(delivery, now):
+            delivery.waiting_reason = WaitingReason.AWAITING_GROUP_FRAME
+            if self._dispatcher.offer_idle_payload(
+                collar, uplink, setup, is_urgent=True, may_skip_delivery=True
+            ):
+                self.groups.record_setup(uplink.dev_eui, now)
+            return
         elif setup and self._dispatcher.offer_idle_payload(collar, uplink, setup):
             self.groups.record_setup(uplink.dev_eui, now)
         elif has_groups and self.groups.needs_keep_alive(collar, now):

@@ -15,6 +15,7 @@ from cuesta.reconciler.downlinks.tracker import DownlinkTracker
 from cuesta.reconciler.links.windows import Window
 from cuesta.reconciler.settings import DeliverySettings
 
+_FEW_SLOT_COUNT = 2
 _MAX_WRITE_DELAY_S = 0.5  # This is the part of MIN_LEAD_TIME_S that the network server does not need.
 
 
@@ -50,6 +51,10 @@ class GroupFrames:
 
     def estimate_cost_s(self, gateway_id: str, transmit_at: float, now: float) -> float:
         return self._gateways.table[gateway_id].estimate_slot_cost_s(transmit_at - self._rx1_delay_s, now)
+
+    def has_few_slots(self, gateway_id: str, transmit_at: float) -> bool:
+        gateway = self._gateways.table[gateway_id]
+        return gateway.get_free_frame_count(transmit_at - self._rx1_delay_s) <= _FEW_SLOT_COUNT
 
     def has_interference(
         self, gateway_id: str, window: Window, transmit_at: float, payload_bytes: int

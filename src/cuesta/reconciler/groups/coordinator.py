@@ -20,6 +20,7 @@ from cuesta.reconciler.groups.coverage import GroupLinks
 from cuesta.reconciler.groups.demand import GroupDemand
 from cuesta.reconciler.groups.enrollment import Enrollment
 from cuesta.reconciler.groups.formation import Formation
+from cuesta.reconciler.groups.late_setups import MAX_LATE_ATTEMPT_COUNT, awaits_late_setups, choose_late_setup
 from cuesta.reconciler.groups.messages import can_share_body, estimate_fragment_count
 from cuesta.reconciler.groups.roster import CYCLE_S, GroupState, Roster
 from cuesta.reconciler.groups.sender import GroupSender
@@ -122,6 +123,17 @@ class GroupCoordinator:
                 self.roster.get_state(member).record_forgery(now)
         return self._select_setup(collar, now)
 
+    def choose_late_setup(self, delivery: Delivery, now: float) -> bool:
+        """Return whether the set-up that `apply_report` has returned should precede `delivery`."""
+        status, member = delivery.collar.status, self.roster.members.get(delivery.collar.record.dev_eui)
+        return bool(
+            member
+            and not (status and status.group_label)  # Otherwise the set-up can be one to leave.
+            and self._trials.has_results
+            and self._enrollment.count_attempts(member.dev_eui) < MAX_LATE_ATTEMPT_COUNT
+            and choose_late_setup(self.roster, member, delivery, now)
+        )
+
     def record_setup(self, dev_eui: str, now: float) -> None:
         self._enrollment.record_attempt(dev_eui, now)
         if member := self.roster.members.get(dev_eui):
@@ -140,6 +152,8 @@ class GroupCoordinator:
     def take_delivery(self, delivery: Delivery, now: float) -> bool:
         """Return whether a group frame will answer the collar's latest uplink, so that unicast need not."""
         member = self.roster.find_joined_member(delivery.collar)
+        if member and awaits_late_setups(self.roster.get_state(member), member, delivery, now):
+            return True
         sender = self._start_sender(self.roster.get_state(member), now) if member else None
         if not (member and sender and (transfer := sender.demand.find_transfer(member, now))):
             return False

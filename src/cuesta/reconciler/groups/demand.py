@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from cuesta.delivery_states import WaitingReason
 from cuesta.protocol.v3.bursts import ROUNDS_PER_CYCLE
+from cuesta.reconciler.groups.late_setups import awaits_late_setups
 from cuesta.reconciler.groups.member_transfer import MAX_MISS_COUNT, MemberTransfer
 from cuesta.reconciler.groups.messages import (
     GroupMessages,
@@ -67,6 +68,7 @@ class GroupDemand:
             and member.has_joined(delivery.collar)
             and now - delivery.collar.uplink_at < _MAX_SILENCE_S
             and can_share_body(delivery)
+            and not awaits_late_setups(self._state, member, delivery, now)
         ):
             return None
         transfer = self._transfers.get(member.dev_eui)

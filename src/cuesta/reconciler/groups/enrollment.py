@@ -57,6 +57,10 @@ class Enrollment:
         counter = collar.take_command_counter(now)
         return build_command_payload(collar.record.key, dev_eui, counter, SetMembership(membership))
 
+    def count_attempts(self, dev_eui: str) -> int:
+        """Call after `build_setup` has returned a set-up."""
+        return self._attempts[dev_eui].count
+
     def record_attempt(self, dev_eui: str, now: float) -> None:
         attempts = self._attempts[dev_eui]
         attempts.count += 1

@@ -30,6 +30,7 @@ class Member(Struct, gc=False):
     suspended_until: float = 0.0
     # No gateway that can send group frames has heard the member's reports since this time.
     uncovered_since: float = inf
+    late_setup_at: float = -inf  # The latest time at which its set-up was preferred to a fragment
 
     @property
     def bit(self) -> int:
@@ -58,6 +59,7 @@ class GroupState:
     # The times of the latest reports of a failed message, or of one that no node has sent
     forgery_times: tuple[float, ...] = ()
     setup_at: float = 0.0  # The time of the latest set-up for one of its members
+    late_setup_at: float = -inf  # The latest `late_setup_at` of its members
 
     @property
     def group(self) -> Group:

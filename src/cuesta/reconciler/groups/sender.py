@@ -27,6 +27,7 @@ from cuesta.reconciler.links.windows import Window
 MIN_GAIN_S = 10.0  # A frame must be expected to save this much waiting.
 # This weighs the waiting that a frame causes to unicast collars (journal/sharing-a-full-gateway.md).
 COST_WEIGHT = 0.5
+LAST_SLOT_COST_S = 200.0  # A repetition must save this much more for one of a gateway's last slots.
 MEMBERS_PER_RESERVED_ROUND = 3
 MIN_REPEATED_MEMBER_COUNT = 12  # For so many members, the repetition of a first fragment is reserved too.
 MAX_RESERVED_ROUND_COUNT = 4
@@ -131,6 +132,12 @@ class GroupSender:
     @property
     def _next_idle_round(self) -> int:
         return self._round_index + -self._round_index % ROUNDS_PER_CYCLE
+
+    @property
+    def _is_spare_window(self) -> bool:
+        """Return False for a round's first window, and for the second one of an idle round."""
+        window_index = self._window_count - 1 - len(self._windows)
+        return window_index > (self._round_index % ROUNDS_PER_CYCLE == 0)
 
     def _is_polling(self, transfer: MemberTransfer) -> bool:
         return transfer.is_polling or self._round_index - 1 in transfer.sent_rounds
@@ -314,6 +321,8 @@ class GroupSender:
         gains_s = {
             gateway_id: predict_gain_s(coverage, choice.needs, gateway_id)
             - self._estimate_cost_s(gateway_id, window, now)
+            - LAST_SLOT_COST_S
+            * (self._is_spare_window and self._frames.has_few_slots(gateway_id, window.start_ms / 1000))
             for gateway_id in coverage.gateway_ids
         }
         frame = self._send_payload(_rank_keys(gains_s, MIN_GAIN_S), window, choice.payload, now)

@@ -25,6 +25,11 @@ class Trials:
         self.suspended_until = 0.0  # The whole ranch is suspended until this time.
         self._failed_fraction = RecentMean()  # These members have missed their first SUSPICIOUS_TEST_COUNT.
 
+    @property
+    def has_results(self) -> bool:
+        """Return whether enough members were tested to show that the ranch's collars hear group frames."""
+        return self._failed_fraction.sample_count >= _MIN_SAMPLE_COUNT
+
     def apply_report(self, member: Member, collar: CollarState, now: float) -> None:
         """Evaluate the test that followed the member's previous report, if there was one."""
         if collar.duration_without_status_s:
