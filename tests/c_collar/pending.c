@@ -72,7 +72,9 @@ void mark_field_sent(Field field) {
     bool is_repeating = ram.group.repeat_counter && (ram.group.credit || DEFECT(receipt_count_is_kept_without_credit));
     bool is_kept = is_repeating && (field == FIELD_ACTIVE_RECEIPT || field == FIELD_STORED_RECEIPT);
     if (is_pending(field) && (!is_kept || DEFECT(repeated_receipt_lowers_count))) ram.pending.counts[field]--;
-    if (!DEFECT(field_queue_never_rotates)) move_in_queue(field, QUEUE_LENGTH - 1);
+    bool is_announced = field == FIELD_CAPABILITIES && ram.pending.counts[field] > CAPABILITIES_COUNT &&
+                        !DEFECT(announcement_goes_to_end_of_queue);
+    if (!DEFECT(field_queue_never_rotates)) move_in_queue(field, is_announced ? 2 : QUEUE_LENGTH - 1);
 }
 
 static bool has_changed(Field field) {

@@ -62,15 +62,15 @@ def test_repeated_set_up_makes_a_collar_report_its_label_at_once():
 
 
 @pytest.mark.parametrize(
-    ("loss", "burst_frame_count", "expected_counts"), [(0, 1, {2}), (0.25, 3, {3, 4})], ids=["good", "lossy"]
+    ("loss", "burst_frame_count", "expected_count"), [(0, 1, 2), (0.25, 3, 4)], ids=["good", "lossy"]
 )
-def test_members_open_more_windows_on_lossy_links(loss, burst_frame_count, expected_counts):
+def test_members_open_more_windows_on_lossy_links(loss, burst_frame_count, expected_count):
     overrides = f"radio.frame_loss_probability={loss}", f"radio.loss_burst_frames={burst_frame_count}"
-    herd = Herd("fleet.collar_count=200", *overrides).advance(-1)
+    herd = Herd("fleet.collar_count=100", "warmup_s=14400", *overrides).advance(-1)
     counts = Counter(
         each.membership.group.schedule.window_count for each in herd.firmwares if each.membership
     )
-    assert sum(counts[each] for each in expected_counts) > 170
+    assert counts[expected_count] >= 95
 
 
 def test_member_of_a_compact_group_is_prompted_until_its_receipt_is_heard(monkeypatch):

@@ -16,6 +16,7 @@ MAX_UNTAGGED_DURATION_S = 600
 CHANGE_REPORT_COUNT = 3  # The collar cannot know which report was heard, so it repeats each change.
 RECEIPT_REPORT_COUNT = CAPABILITIES_REPORT_COUNT = 6
 ANNOUNCEMENT_REPORT_COUNT = 24
+ANNOUNCEMENT_QUEUE_INDEX = 2  # At the end of the queue, small reports would repeat it only after two hours.
 PROMPT_RECEIPT_COUNT = 3  # So many small reports with the receipt of a new version precede all other fields.
 MIN_WHOLE_REPORT_LIMIT_BYTES = 40  # The largest whole report without details and earlier receipts.
 
@@ -147,7 +148,8 @@ class Protocol3Reporter:
                 self._pending_counts[field] = remaining_count
             if field in self._queue:
                 self._queue.remove(field)
-                self._queue.append(field)
+                is_announced = field is Format.CAPABILITIES and remaining_count > CAPABILITIES_REPORT_COUNT
+                self._queue.insert(ANNOUNCEMENT_QUEUE_INDEX if is_announced else len(self._queue), field)
         if Format.ENFORCEMENT in fields:
             self._reported_escape_count = state.escape_count
 

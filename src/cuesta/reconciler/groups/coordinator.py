@@ -16,13 +16,14 @@ from cuesta.protocol.v3.bursts import ROUNDS_PER_CYCLE
 from cuesta.reconciler.airtime.gateways import GatewayTable
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.group_frames import GroupFrames
+from cuesta.reconciler.groups.burst_layout import MAX_WINDOW_COUNT
 from cuesta.reconciler.groups.coverage import GroupLinks
 from cuesta.reconciler.groups.demand import GroupDemand
 from cuesta.reconciler.groups.enrollment import Enrollment
 from cuesta.reconciler.groups.formation import Formation
 from cuesta.reconciler.groups.late_setups import MAX_LATE_ATTEMPT_COUNT, awaits_late_setups, choose_late_setup
 from cuesta.reconciler.groups.messages import can_share_body, estimate_fragment_count
-from cuesta.reconciler.groups.roster import CYCLE_S, GroupState, Roster
+from cuesta.reconciler.groups.roster import CYCLE_S, GroupState, Member, Roster
 from cuesta.reconciler.groups.sender import GroupSender
 from cuesta.reconciler.groups.trials import Trials
 from cuesta.reconciler.links.survey import LinkSurvey
@@ -39,6 +40,7 @@ _REVIEW_INTERVAL_S = 3600.0
 _RETRY_INTERVAL_S = 120.0
 # A member leaves after this time without coverage, because unicast is slower for collars in bursts.
 _MAX_UNCOVERED_S = 1800.0
+_MAX_RENEWAL_COUNT = 3
 _MAX_CHANGED_GROUP_COUNT = 32  # An edit of more groups takes several calls, so that webhooks run in between.
 
 
@@ -66,7 +68,7 @@ class GroupCoordinator:
         self._backlog = backlog
         self._frames = frames
         self._formation = Formation(settings, self.roster, self._links)
-        self._enrollment = Enrollment()
+        self._enrollment = Enrollment(self._links)
         self._trials = Trials(gateways)
         self._senders: dict[GroupState, GroupSender] = {}
         self._changed_addresses: set[int] = set()
@@ -74,6 +76,7 @@ class GroupCoordinator:
         self._formation_at = inf
         self._has_ungrouped = False  # A collar that could join a group was heard since the last pass.
         self._session_retry_at = 0.0
+        self._has_lossy_links = False  # The first set-ups precede this knowledge.
 
     def update_groups(self, ranch_groups: RanchGroups) -> None:
         """Call with every change of the ranch, because any can make a group unusable."""
@@ -117,6 +120,8 @@ class GroupCoordinator:
         if member := self.roster.find_joined_member(collar):
             self._trials.apply_report(member, collar, now)
             if not member.has_heard_group(collar):
+                if member.remaining_renewal_count < _MAX_RENEWAL_COUNT:
+                    member.remaining_renewal_count = 0  # A changed membership has cleared the flag.
                 if self.roster.is_test_due(state := self.roster.get_state(member), now):
                     self._start_sender(state, now)
             elif collar.group_progress and not collar.group_progress.missing_count:
@@ -136,8 +141,16 @@ class GroupCoordinator:
 
     def record_setup(self, dev_eui: str, now: float) -> None:
         self._enrollment.record_attempt(dev_eui, now)
-        if member := self.roster.members.get(dev_eui):
-            self.roster.get_state(member).setup_at = now
+        if not (member := self.roster.members.get(dev_eui)):
+            return
+        if member.remaining_renewal_count and member.has_joined(self.roster.collars[dev_eui]):
+            member.remaining_renewal_count -= 1
+            return
+        state = self.roster.get_state(member)
+        state.setup_at = now
+        self._has_lossy_links = self._links.useful_window_count == MAX_WINDOW_COUNT
+        lacks_windows = self._links.useful_window_count < state.group.schedule.window_count
+        member.remaining_renewal_count = _MAX_RENEWAL_COUNT * lacks_windows
 
     def needs_keep_alive(self, collar: CollarState, now: float) -> bool:
         """Return whether a downlink to `collar` would keep its best gateway able to time group frames."""
@@ -210,6 +223,7 @@ class GroupCoordinator:
             return False
         # The next pass repeats this one, unless `plan_regrouping` finds nothing left to do.
         self._maintenance_at = now + _RETRY_INTERVAL_S
+        self._has_lossy_links = self._links.useful_window_count == MAX_WINDOW_COUNT
         return True
 
     def plan_regrouping(self, now: float, random: Random) -> Iterator[Regrouping | None]:
@@ -269,6 +283,14 @@ class GroupCoordinator:
             )
         return self._senders.get(state)
 
+    def _is_renewal_due(self, member: Member, collar: CollarState, now: float) -> bool:
+        return (
+            member.remaining_renewal_count > 0
+            and member.has_heard_group(collar)
+            and member.dev_eui not in self._backlog.by_collar
+            and now > self.roster.get_state(member).setup_at + _RETRY_INTERVAL_S  # First set-ups precede it.
+        )
+
     def _select_setup(self, collar: CollarState, now: float) -> bytes | None:
         is_enabled = self._is_enabled(now) and collar.is_protocol_3
         member = self.roster.members.get(collar.record.dev_eui)
@@ -285,8 +307,8 @@ class GroupCoordinator:
         if not (is_enabled and member.suspended_until <= now < member.uncovered_since + _MAX_UNCOVERED_S):
             return self._enrollment.build_setup(collar, None, now)
         if self.roster.get_state(member).sessions.has_session(now):
-            window_count = self._links.count_windows(member.membership.group)
-            return self._enrollment.build_setup(collar, member.membership, now, window_count)
+            is_renewal = self._has_lossy_links and self._is_renewal_due(member, collar, now)
+            return self._enrollment.build_setup(collar, member.membership, now, is_renewal)
         self._request_maintenance(self._session_retry_at)
         if now >= self._session_retry_at or self.roster.find_joined_member(collar):
             return None

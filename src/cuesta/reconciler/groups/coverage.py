@@ -27,7 +27,7 @@ MIN_MARGIN_DB = 12.0
 
 _FORWARDED = PathRank.FORWARDED
 # Each of these probabilities of losing two frames in a row, if reached, is worth one more window.
-_DOUBLE_LOSS_THRESHOLDS = 0.011, 0.02
+_DOUBLE_LOSS_THRESHOLDS = 0.013, 0.02
 _MIN_SURVEYED_FRAME_COUNT = 100
 
 _MIN_COVERED_FRACTION = 0.95
@@ -82,16 +82,18 @@ class GroupLinks:
         return min((clock.required_tolerance_ms for clock in clocks), default=MIN_TOLERANCE_MS)
 
     def count_windows(self, group: Group) -> int:
-        """Return how many of the group's windows are worth their energy (journal/last-collars.md)."""
+        return min(self.useful_window_count, group.schedule.window_count)
+
+    @property
+    def useful_window_count(self) -> int:
+        """Return how many windows are worth their energy on the ranch's links (journal/last-collars.md)."""
         counts = self._survey.counts
         frame_count = max(counts.heard_count + counts.lost_count, _MIN_SURVEYED_FRAME_COUNT)
         # A short survey has seen few runs of losses, so it takes the losses as independent.
         double_loss = max(
             (counts.lost_count / frame_count) ** 2, (counts.lost_count - counts.burst_count) / frame_count
         )
-        return min(
-            MIN_WINDOW_COUNT + bisect(_DOUBLE_LOSS_THRESHOLDS, double_loss), group.schedule.window_count
-        )
+        return MIN_WINDOW_COUNT + bisect(_DOUBLE_LOSS_THRESHOLDS, double_loss)
 
     def record_neighbours(self, collars: Sequence[CollarState], now: float) -> None:
         """Record that the frames of the gateways which hear one group can collide at its members."""

@@ -7,6 +7,7 @@ from cuesta.protocol.shared_key_groups import build_leave_payload
 from cuesta.protocol.v3.commands import SetMembership, build_command_payload
 from cuesta.protocol.v3.membership import Membership
 from cuesta.reconciler.collars.state import CollarState
+from cuesta.reconciler.groups.coverage import GroupLinks
 from cuesta.reconciler.groups.roster import CYCLE_S
 
 # Loss comes in bursts. After this many failures, the collar is probably deaf or has another key.
@@ -22,21 +23,22 @@ class _Attempts(Struct, gc=False):
 
 
 class Enrollment:
-    def __init__(self) -> None:
+    def __init__(self, links: GroupLinks) -> None:
+        self._links = links
         self._attempts: dict[str, _Attempts] = {}
 
     def build_setup(
-        self, collar: CollarState, membership: Membership | None, now: float, window_count: int = 0
+        self, collar: CollarState, membership: Membership | None, now: float, is_renewal: bool = False
     ) -> bytes | None:
         """Return the set-up for `membership`; None if the collar has it, or if it is too early to retry.
 
-        The collar will open the first `window_count` of the group's windows.
+        With `is_renewal`, a collar that has the membership gets it again, with the present count of windows.
         """
         dev_eui = collar.record.dev_eui
         # A weak link can lose every report of the label. A set-up then makes the collar report its new one.
         is_unknown = not collar.status and collar.duration_without_status_s < _MAX_UNKNOWN_LABEL_S
         label = collar.status.group_label if collar.status else 0
-        if is_unknown or label == (membership.group.label if membership else 0):
+        if is_unknown or (label == (membership.group.label if membership else 0) and not is_renewal):
             self._attempts.pop(dev_eui, None)
             return None
         attempts = self._attempts.get(dev_eui)
@@ -50,10 +52,10 @@ class Enrollment:
         if not collar.is_protocol_3:  # Its group has a shared key.
             return build_leave_payload(collar.record.key, dev_eui)
         if membership:
-            group = replace(
-                membership.group, schedule=replace(membership.group.schedule, window_count=window_count)
+            schedule = replace(
+                membership.group.schedule, window_count=self._links.count_windows(membership.group)
             )
-            membership = replace(membership, group=group)
+            membership = replace(membership, group=replace(membership.group, schedule=schedule))
         counter = collar.take_command_counter(now)
         return build_command_payload(collar.record.key, dev_eui, counter, SetMembership(membership))
 

@@ -30,6 +30,8 @@ class Member(Struct, gc=False):
     suspended_until: float = 0.0
     # No gateway that can send group frames has heard the member's reports since this time.
     uncovered_since: float = inf
+    # Its set-up had only some of the group's windows, and may be sent again this many times.
+    remaining_renewal_count: int = 0
     late_setup_at: float = -inf  # The latest time at which its set-up was preferred to a fragment
 
     @property
