@@ -80,3 +80,7 @@ fence and the area. A stolen collar is instead a retired one that stays loaded, 
 
 `cuesta simulate records`, seed 12: 96 collars, 177,551 uplink webhooks, 5,404 cues and 1,540 pulses, 10 replaced collars, 28 operations that change herds and four faults. The checker
 found no violation on its first complete run, which alone proves little, so `tests/system/test_records.py` plants eight defects in a recorded history, and each is found.
+Seed 13 with ChirpStack and seed 14 in US915 had no violation either. In the three runs, the 6, 9 and 9 downed animals whose collars reported that were exactly those with an alert.
+
+`benchmarks/reconciler_replay.py`, run three times on the commits before and after the first change and at the same time, gave equal digests, and 232 to 262 µs against 215 to 258 µs
+for The Things Stack. The machine was busy, so that only excludes a large cost.
