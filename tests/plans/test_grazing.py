@@ -1,12 +1,14 @@
 """Grazing records through every kind of operation. The herd has three collars, and starts in paddock A."""
 
+import random
+from collections import Counter
 from datetime import datetime
 
 import pytest
 
 from cuesta.storage.maintenance.retention import prune_history
 from tests.support.api import HERD_ID, allocate_dev_euis
-from tests.support.plans import DAY_S, PADDOCKS
+from tests.support.plans import DAY_S, PADDOCKS, name_fence
 from tests.support.shapes import make_polygon, make_rectangle
 
 
@@ -202,3 +204,65 @@ async def test_pruning_changes_no_record(farmer):
             await farmer.get(path, **query) for path in ("/grazing-records", "/grazing-summary")
         ] == expected
     assert edit_count > 5
+
+
+async def apply_random_operation(farmer, generator, day):
+    """Many of these requests are refused, which changes nothing."""
+    collars = [each["dev_eui"] for each in (await farmer.get("/collars"))["items"]]
+    herd_ids = [each["id"] for each in (await farmer.get("/herds"))["items"]]
+    herd_id, dev_eui, new_dev_eui = (
+        generator.choice(herd_ids),
+        generator.choice(collars),
+        *allocate_dev_euis(1),
+    )
+    later = farmer.get_time(day + generator.randint(1, 4)).isoformat()
+    edit = {
+        "paddock_id": generator.choice(list(PADDOCKS)),
+        "scheduled_moves": generator.choice(["keep", "cancel"]),
+    }
+    regrouping = {"dev_euis": [dev_eui], "confirm_fence_removal": True}
+    requests = [
+        *[("POST", "/edits", edit | {"herd_id": herd_id})] * 2,
+        *[("POST", "/edits", edit | {"herd_id": herd_id, "activate_at": later})] * 2,
+        ("POST", "/edits", edit | {"dev_euis": [dev_eui]}),
+        ("POST", "/edits", edit | {"dev_euis": [dev_eui], "until": later}),
+        ("POST", "/rejoin", {"dev_euis": [dev_eui]}),
+        *[("POST", f"/herds/{herd_id}/undo", None)] * 2,
+        ("PUT", f"/herds/{herd_id}/plan", {"moves": []}),
+        ("POST", "/release", None),
+        *[("POST", "/release/undo", None)] * 2,
+        ("POST", "/herds", regrouping | {"id": f"herd-{day}"}),
+        ("POST", f"/herds/{herd_id}/collars", regrouping),
+        ("POST", f"/herds/{herd_id}/merge", {"herd_ids": [generator.choice(herd_ids)]}),
+        ("POST", f"/collars/{dev_eui}/replace", {"dev_eui": new_dev_eui}),
+        ("POST", "/collars", {"collars": [{"dev_eui": new_dev_eui, "herd_id": herd_id}]}),
+        *[("DELETE", f"/collars/{dev_eui}", None)] * (len(collars) > 2),
+    ]
+    reply = await farmer.ranch.send_request(*generator.choice(requests))
+    assert reply.status < 500, reply.text
+
+
+@pytest.mark.parametrize("seed", range(2))
+async def test_the_records_have_each_day_the_fences_that_were_then_due(farmer, seed):
+    generator, expected = random.Random(seed), {}
+    for day in range(1, 41):
+        farmer.set_day(day + 0.1)
+        await apply_random_operation(farmer, generator, day)
+        await farmer.deliver(round_count=1)
+        farmer.set_day(day + 0.5)
+        expected[day + 0.5] = counts = Counter()
+        for collar in (await farmer.get("/collars"))["items"]:
+            current = (await farmer.get(f"/collars/{collar['dev_eui']}/plan"))["current"]
+            if name := name_fence(current and current["edit"]):
+                counts[name, collar["herd_id"]] += 1
+        if day % 13 == 0:
+            await prune_history(farmer.ranch.database, generator.uniform(0, 9) * DAY_S, farmer.ranch.now)
+    farmer.set_day(41)
+    records = await list_records(farmer, "herd_id", "animal_count")
+    for day, counts in expected.items():
+        shown = [
+            ((name, herd_id), count)
+            for name, start, end, herd_id, count in records
+            if start < day < (end or 99)
+        ]
+        assert sorted(shown) == sorted(counts.items()), day

@@ -66,12 +66,10 @@ class PaddockMatcher:
         self._shapes = shapely.make_valid(np.array(projected, object))
         self._areas = shapely.area(self._shapes)
         self._bounds = shapely.bounds(self._shapes)
-        self._tree = shapely.STRtree(self._shapes)
         # These have the indexes of `_shapes`.
-        self._is_outline = np.zeros(len(self._shapes), bool)
         self._indexed_outlines: defaultdict[int, list[Outline]] = defaultdict(list)
         self._shared_areas: defaultdict[int, dict[int, float]] = defaultdict(dict)
-        self._neighbours: dict[int, NDArray[np.intp]] = {}
+        self._outline_arrays: tuple[NDArray[Any], ...] | None = None
         for index, outline in enumerate(mapped_outlines, len(self._fence_indexes)):
             self._add_outline(index, outline)
 
@@ -102,7 +100,7 @@ class PaddockMatcher:
     def _add_outline(self, index: int, outline: Outline) -> None:
         self.outlines[outline.paddock_id].append(outline)
         self._indexed_outlines[index].append(outline)
-        self._is_outline[index] = True
+        self._outline_arrays = None
 
     def _find_paddock(self, index: int, time: float) -> str | None:
         """Prefer a redraw of a mapped paddock, then a part of one, and then a redraw of any other."""
@@ -119,22 +117,27 @@ class PaddockMatcher:
                 best_rank, best_id = rank, outline.paddock_id
         return best_id
 
-    def _find_neighbours(self, index: int) -> NDArray[np.intp]:
-        """Return the shapes whose bounds share enough with a fence's for any of the three rules."""
-        indexes = np.sort(self._tree.query(self._shapes[index]))
-        own, others = self._bounds[index], self._bounds[indexes]
-        box_areas = (np.minimum(own[2:], others[:, 2:]) - np.maximum(own[:2], others[:, :2])).prod(axis=1)
-        min_areas = np.minimum(
-            MIN_GRAZED_FRACTION * self._areas[indexes], MIN_PART_FRACTION * self._areas[index]
-        )
-        return np.asarray(indexes[box_areas >= min_areas])
+    def _find_neighbours(self, index: int) -> list[int]:
+        """Return the outlines whose bounds share enough with a fence's for any of the three rules."""
+        if self._outline_arrays is None:
+            indexes = np.array(sorted(self._indexed_outlines), int)
+            self._outline_arrays = (
+                indexes,
+                self._bounds[indexes].T,
+                MIN_GRAZED_FRACTION * self._areas[indexes],
+            )
+        indexes, bounds, grazed_areas = self._outline_arrays
+        west, south, east, north = self._bounds[index].tolist()
+        widths = np.minimum(bounds[2], east) - np.maximum(bounds[0], west)
+        heights = np.minimum(bounds[3], north) - np.maximum(bounds[1], south)
+        min_areas = np.minimum(grazed_areas, MIN_PART_FRACTION * self._areas[index])
+        neighbours: list[int] = indexes[(widths > 0) & (widths * heights >= min_areas)].tolist()
+        return neighbours
 
     def _list_overlaps(self, index: int, time: float) -> list[tuple[Outline, float, float]]:
         """Return the outlines of `time` near a fence, each with its area and the area that they share."""
         shape, shared_areas = self._shapes[index], self._shared_areas[index]
-        if (neighbours := self._neighbours.get(index)) is None:
-            neighbours = self._neighbours[index] = self._find_neighbours(index)
-        indexes = neighbours[self._is_outline[neighbours]].tolist()
+        indexes = self._find_neighbours(index)
         if missing := [each for each in indexes if each not in shared_areas]:
             areas = shapely.area(shapely.intersection(shape, self._shapes[missing]))
             shared_areas.update(zip(missing, areas.tolist(), strict=True))

@@ -59,4 +59,7 @@ class Packing:
     async def erase_transferred_positions(self) -> None:
         owned_ids = {ranch.ranch_id for ranch in self._ranches.list_owned()}
         for ranch_id in sorted(owned_ids and owned_ids & await list_ranches_with_erasures(self._database)):
-            await erase_transferred_positions(self._database, ranch_id)
+            try:
+                await erase_transferred_positions(self._database, ranch_id)
+            except Exception as error:
+                self._tasks.record_failure("erase_transferred_positions", error, ranch_id=ranch_id)

@@ -9,7 +9,7 @@ import { locateCollar } from "./coordinates.js";
 import { createLegend } from "./legend.js";
 import { ShapeMap } from "./shape-map.js";
 
-const NO_ANIMALS = { herds: [], collars: [], pens: [] };
+const NO_PRESENT_ITEMS = { herds: [], collars: [], pens: [], gateways: [] };
 
 export class RanchMap extends ShapeMap {
   #animalLayer = new AnimalLayer(this.leaflet);
@@ -24,7 +24,7 @@ export class RanchMap extends ShapeMap {
   showState(state) {
     this.#state = state;
     const isPast = this.element.classList.contains("past");
-    const { herds, collars, features, gateways, pens } = isPast ? { ...state, ...NO_ANIMALS } : state;
+    const { herds, collars, features, gateways, pens } = isPast ? { ...state, ...NO_PRESENT_ITEMS } : state;
     const located = collars.filter((collar) => collar.position);
     const points = located.map(locateCollar);
     const featureShapes = features.map(({ geometry, kind, name }) => ({
@@ -43,7 +43,7 @@ export class RanchMap extends ShapeMap {
     this.labelLayer.setAnimalPositions(latLngs);
   }
 
-  /** Hide the present animals and fences until `signal` aborts, so that none is taken for a past one. */
+  /** Hide the present animals, fences and gateways until `signal` aborts, so that none is taken for a past one. */
   hidePresent(signal) {
     const setPast = (isPast) => {
       this.element.classList.toggle("past", isPast);

@@ -11,6 +11,7 @@ import { createIcon } from "../symbols.js";
 const PEOPLE_DETAIL = translate("Invite someone, or end their access");
 // These are the title and the detail of each route's link.
 const LINKS = {
+  grazing: [translate("Grazing"), translate("The use and the rest of each paddock")],
   welfare: [translate("Welfare"), translate("Cues and pulses, and whether each herd is learning")],
   inventory: [translate("Collars"), translate("Firmware, batteries and those to replace")],
   stolen: [translate("Stolen collars"), translate("Where they were last heard")],
@@ -26,7 +27,7 @@ const LINKS = {
 
 export function createRanchMenuView(context) {
   const ownerRoutes = hasRole(context.session.identity, "owner") ? ["people", "access-log", "track-retention"] : [];
-  return createMenuView(context, ["welfare", "inventory", "stolen", "notifications", ...ownerRoutes]);
+  return createMenuView(context, ["grazing", "welfare", "inventory", "stolen", "notifications", ...ownerRoutes]);
 }
 
 export function createCooperativeMenuView(context) {
