@@ -9,6 +9,7 @@ each week.
 """
 
 import asyncio
+import gc
 import math
 import sys
 import tempfile
@@ -138,6 +139,7 @@ async def create_fleet(database, collar_count, now):
 
 
 async def time_reads(client, fleet, end, day_count):
+    gc.freeze()  # A full collection of this process's heap would add over 100 ms to a request.
     for ranch_id in "largest", "mapped", "smallest":
         ranch = client.select_ranch(ranch_id)
         for index in range(SAMPLE_COUNT):

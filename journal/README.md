@@ -113,6 +113,8 @@ each named after its symptom.
 - [The CPU time of the replicated store](store-cost.md)
 - [The cost of a report that changes nothing](routine-reports.md)
 - [Storing every position](tracks.md)
+- [Grazing records](grazing-records.md)
+- [Finding the herds that a fence overlaps](herd-overlaps.md)
 - [Cues and pulses by day](welfare-records.md)
 - [Receipts in one round trip](receipts-in-one-round-trip.md)
 - [A node's periodic work](periodic-work.md)
