@@ -113,7 +113,7 @@ def test_late_webhook_does_not_show_an_offline_gateway_as_online():
     herd.advance(offline_s + 200)
     herd.run._handle_webhook(structs.replace(delayed, time_s=offline_s + 200))
     assert herd.roster.collars[delayed.dev_eui].uplink_at > EPOCH + offline_s
-    assert max(gateway.last_seen_at for gateway in gateways.values()) < EPOCH + offline_s
+    assert max(gateway.online_at for gateway in gateways.values()) < EPOCH + offline_s
 
 
 def test_attacked_members_disperse_and_get_unicast_at_the_rate_of_the_gateway():

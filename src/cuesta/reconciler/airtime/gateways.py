@@ -45,6 +45,7 @@ class Gateway:
     def __init__(self, gateway_id: str, settings: DeliverySettings, is_shared: bool) -> None:
         self.gateway_id = gateway_id
         self.last_seen_at = 0.0
+        self.online_at = 0.0  # Unlike `last_seen_at`, this omits late webhooks, which can outlast a gateway.
         # This is the latest time at which a collar needed a fragment from the gateway, at once or very soon.
         self.fragment_needed_at = 0.0
         self.location: Location | None = None
@@ -233,7 +234,9 @@ class RanchGateways(dict[str, GatewayLink]):
         for link in self.values():
             link.add_pending(-link.pending_collar_count, -link.pending_fragment_count)
 
-    def record_receptions(self, receptions: Sequence[Reception], frame_gap: int, now: float) -> None:
+    def record_receptions(
+        self, receptions: Sequence[Reception], frame_gap: int, now: float, is_late: bool
+    ) -> None:
         """`receptions` are in the server's order, `frame_gap` frames after the collar's previous ones."""
         for reception in receptions:
             link = self[reception.gateway_id]
@@ -247,6 +250,8 @@ class RanchGateways(dict[str, GatewayLink]):
                     self.heard_count += 1
                     self.table.heard_link_count += 1
                 link.last_seen_at = gateway.last_seen_at = now
+                if not is_late:
+                    gateway.online_at = now
                 gateway.location = reception.location
                 if reception.context or reception.has_gps_time != gateway.has_gps_time:
                     gateway.group_frames.clock.record_reception(reception, now)

@@ -158,9 +158,9 @@ class GroupLinks:
         """
         gateway_ids = self._list_gateway_ids(collars, now)
         since = burst_at - _MAX_TIMESTAMP_ERROR_S
-        online_ids = {each for each in gateway_ids if self.gateways[each].last_seen_at >= since}
+        online_ids = {each for each in gateway_ids if self.gateways[each].online_at >= since}
         for collar in collars if len(online_ids) < len(gateway_ids) else ():
-            # A later copy of an uplink leaves `last_seen_at` unchanged.
+            # A later copy of an uplink leaves `online_at` unchanged.
             if collar.uplink_at >= since and not collar.is_webhook_late:
                 online_ids.update(reception.gateway_id for reception in collar.receptions)
         accuracies = {

@@ -70,10 +70,9 @@ class Dispatcher:
             _detect_late_webhook(collar)
         else:
             collar.is_webhook_late = False
-        heard_at = collar.last_seen_at
-        if collar.is_webhook_late:  # Its gateways can have gone offline meanwhile.
-            heard_at = min(heard_at, collar.uplink_timestamp)
-        self.gateways.record_receptions(collar.receptions, frame_gap, heard_at)
+        self.gateways.record_receptions(
+            collar.receptions, frame_gap, collar.last_seen_at, collar.is_webhook_late
+        )
         self._tracker.expire_downlinks(uplink_at)
         if queue := self._tracker.queues.get(uplink.dev_eui):
             if queue.advance_items:
