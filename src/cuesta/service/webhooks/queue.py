@@ -74,7 +74,7 @@ class WebhookQueue:
 
     def shed_late_webhooks(self, now: float) -> None:
         """Call once per tick."""
-        if self._shedding.should_shed(now):
+        if self.length and self._shedding.should_shed(now):
             for priority, level in enumerate(self._levels):
                 timeout_s = (
                     overload.DURABLE_QUEUE_TIMEOUT_S if priority == _DURABLE else overload.QUEUE_TIMEOUT_S
@@ -82,7 +82,7 @@ class WebhookQueue:
                 for ranch_id, ranch_queue in list(level.items()):
                     while ranch_queue and ranch_queue[0].arrived_at < now - timeout_s:
                         self._shed_oldest(level, ranch_id)
-        self.has_late_receipts = any(
+        self.has_late_receipts = self.length > 0 and any(
             each[0].arrived_at < now - overload.LATE_RECEIPT_DELAY_S
             for each in self._levels[_DURABLE].values()
         )
