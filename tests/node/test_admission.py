@@ -83,6 +83,19 @@ def test_a_shedding_queue_refuses_at_once_what_would_wait_too_long():
     assert queue.take_all_webhooks() == receipts
 
 
+def test_a_shedding_queue_holds_what_its_node_takes_in_a_tick_and_outlasts_a_short_stall():
+    queue = WebhookQueue(lambda webhook: None, is_in_sender=True)
+    add_webhooks(queue, 1)
+    queue.taken_count += 40
+    queue.shed_late_webhooks(2.0)
+    add_webhooks(queue, 100, arrived_at=2.0)
+    assert len(queue.take_webhooks(10)) + queue.length == 40
+    queue.shed_late_webhooks(2.05)
+    queue.take_all_webhooks()
+    add_webhooks(queue, 100, arrived_at=2.05)
+    assert queue.length == 30
+
+
 def test_reports_of_many_ranches_leave_a_limited_pool_of_connections_free_for_receipts():
     """Each of a dozen queues gets three times what its node takes. The pool lasts for 0.15 s of that."""
     random_generator, waiting, receipt_delays_s = random.Random(1), deque(), []

@@ -57,7 +57,7 @@ from cuesta.reports.tracking import Novelty, Reading
 
 _HERD_SEARCH_LIMIT = 50  # A release gives one version to every herd of a ranch.
 # Reading a member from its enum class costs as much as a function call.
-_COPY, _EARLIER, _LATEST, _UNVERIFIED = Novelty
+_COPY, _EARLIER, _LATEST, _UNVERIFIED = Novelty.COPY, Novelty.EARLIER, Novelty.LATEST, Novelty.UNVERIFIED
 
 
 class Commands(Struct, frozen=True, gc=False):

@@ -44,7 +44,7 @@ TICK_INTERVAL_S = 0.01 * WEBHOOK_BUDGET_S  # This is the resolution of the webho
 MAX_QUEUE_LENGTH = 8192
 # A sender's queue for one node is shorter, because each of its webhooks holds a network server's connection.
 MAX_SENDER_QUEUE_LENGTH = 512
-# Once it sheds, it holds this many reports more than its node has taken in the previous tick.
+# Once it sheds, it holds as many reports as its node takes in a tick, but at least this many.
 MIN_SENDER_QUEUE_LENGTH = 2
 # These bound the webhooks that one connection may have waiting in a node. The node varies it between these
 # limits, so that its queue holds at most a tick's work and the excess waits in the ingress.

@@ -109,6 +109,7 @@ class OutboundConnection:
         if self._queue.length or self._next_number >= self._credit_limit:
             self._queue.add_webhook(webhook)
         else:
+            self._queue.taken_count += 1
             self._add_to_request(webhook)
 
     def send_outcome_counts(self, counts: dict[str, int]) -> None:

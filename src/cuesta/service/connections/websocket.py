@@ -5,13 +5,11 @@ from collections.abc import Callable
 from typing import cast
 
 from websockets.client import ClientProtocol
+from websockets.frames import Frame, Opcode
 from websockets.protocol import State
 from websockets.uri import WebSocketURI
 
-from cuesta.service.connections.frames import FrameReader, encode_frame
 from cuesta.service.connections.messages import MAX_MESSAGE_BYTES
-
-_CONNECTING, _OPEN = State.CONNECTING, State.OPEN
 
 
 class WebSocketClient(asyncio.Protocol):
@@ -19,7 +17,7 @@ class WebSocketClient(asyncio.Protocol):
 
     def __init__(self, uri: WebSocketURI, token: str, handle_message: Callable[[bytes], None]) -> None:
         self.failure: asyncio.Future[Exception] = asyncio.Future()
-        self._reader = FrameReader(False, handle_message, self._feed_protocol)
+        self._handle_message = handle_message
         self._protocol = ClientProtocol(uri, max_size=MAX_MESSAGE_BYTES)
         request = self._protocol.connect()
         request.headers["Authorization"] = f"Bearer {token}"
@@ -27,10 +25,11 @@ class WebSocketClient(asyncio.Protocol):
 
     @property
     def is_open(self) -> bool:
-        return self._protocol.state is _OPEN and not self._transport.is_closing()
+        return self._protocol.state is State.OPEN and not self._transport.is_closing()
 
     def send_message(self, data: bytes) -> None:
-        self._transport.write(encode_frame(data, is_masked=True))
+        self._protocol.send_binary(data)
+        self._write_output()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -40,22 +39,15 @@ class WebSocketClient(asyncio.Protocol):
         self._fail(error or EOFError("the connection was closed"))
 
     def data_received(self, data: bytes) -> None:
-        while (
-            self._protocol.state is _CONNECTING and data
-        ):  # The first frame can follow the handshake at once.
-            line, separator, data = data.partition(b"\n")
-            self._feed_protocol(line + separator)
-        try:
-            if not self.failure.done():
-                self._reader.read_frames(data)
-        except Exception as error:
-            self._fail(error)
-
-    def _feed_protocol(self, data: bytes) -> None:
         protocol = self._protocol
         protocol.receive_data(data)
         self._write_output()  # This answers a ping or a close frame.
-        protocol.events_received()
+        try:
+            for event in protocol.events_received():
+                if isinstance(event, Frame) and event.opcode is Opcode.BINARY:  # Nodes fragment no message.
+                    self._handle_message(bytes(event.data))
+        except Exception as error:
+            self._fail(error)
         if protocol_error := protocol.handshake_exc or protocol.parser_exc:
             self._fail(protocol_error)
         elif protocol.close_rcvd:

@@ -25,7 +25,7 @@ _BRIEF_PREFIXES = frozenset(
     bytes([value]) for value in range(256) if value >> 7 or value >> 1 == Format.WIDE_BRIEF
 )
 # Reading a member from its enum class costs as much as a function call.
-_COPY, _IDLE, _DELIVERY, _DURABLE = Priority
+_COPY, _IDLE, _DELIVERY, _DURABLE = Priority.COPY, Priority.IDLE, Priority.DELIVERY, Priority.DURABLE
 _ESCAPED = Containment.ESCAPED
 
 ReportedReceipts = tuple[Receipt | None, ...]

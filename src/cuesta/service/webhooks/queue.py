@@ -12,6 +12,7 @@ from cuesta.service.webhooks.shedding import SheddingState
 from cuesta.service.webhooks.webhook import Priority, Webhook
 
 _DURABLE = Priority.DURABLE
+_LENGTH_DECAY_FACTOR = 0.75  # One tick in which a node takes nothing must not close the queue.
 _RanchQueues = OrderedDict[str, deque[Webhook]]
 
 
@@ -29,11 +30,11 @@ class WebhookQueue:
         self._shed_webhook = shed_webhook
         self._is_in_sender = is_in_sender
         self._max_length = overload.MAX_SENDER_QUEUE_LENGTH if is_in_sender else overload.MAX_QUEUE_LENGTH
-        self._shedding_length = self._max_length
+        self._shedding_length = overload.MIN_SENDER_QUEUE_LENGTH if is_in_sender else self._max_length
         self._levels: list[_RanchQueues] = [OrderedDict() for _ in Priority]
         self._level_lengths = [0] * len(Priority)
         self._shedding = SheddingState()
-        self._taken_count = 0  # This covers the time since the previous tick.
+        self.taken_count = 0  # The count is since the previous tick. A sender adds what it sends at once.
 
     def is_shedding(self, now: float) -> bool:
         return self._shedding.has_shed_recently(now)
@@ -63,7 +64,7 @@ class WebhookQueue:
                 if ranch_queue:
                     level[ranch_id] = ranch_queue
         self.length -= len(webhooks)
-        self._taken_count += len(webhooks)
+        self.taken_count += len(webhooks)
         if len(webhooks) < max_count:
             self._shedding.record_room()
         return webhooks
@@ -87,10 +88,9 @@ class WebhookQueue:
             for each in self._levels[_DURABLE].values()
         )
         if self._is_in_sender:
-            self._shedding_length = min(
-                self._taken_count + overload.MIN_SENDER_QUEUE_LENGTH, self._max_length
-            )
-        self._taken_count = 0
+            length = max(self.taken_count, int(self._shedding_length * _LENGTH_DECAY_FACTOR))
+            self._shedding_length = min(max(length, overload.MIN_SENDER_QUEUE_LENGTH), self._max_length)
+        self.taken_count = 0
         self._shedding.record_tick(now)
 
     def _make_room(self, webhook: Webhook) -> bool:
