@@ -29,6 +29,7 @@ from cuesta.client.transport import ClientError, RetryPolicy, Transport
 from cuesta.cluster.tasks import run_concurrently
 from cuesta.simulator.measurement.consoles import MAX_OPENING_COUNT, Consoles
 from cuesta.simulator.measurement.samples import OPERATIONS, Operation, Samples
+from cuesta.integrations.dialect import Dialect
 from cuesta.simulator.run.errors import SimulationError
 from cuesta.simulator.run.gateway_broker import serve_gateway_broker
 from cuesta.simulator.run.queue_api import serve_queue_api
@@ -159,7 +160,10 @@ class Generator:
                 if not device.frame_counter:
                     self._first_reads.expect_read(device.collar.dev_eui)
                 uplinks.append(self._send_uplink(device, time.monotonic()))
-                device.open_window = None
+                # An item then leaves with the first measured uplink. Behind ChirpStack, the nodes would
+                # conclude that enqueues are late, and write eight items ahead of each uplink.
+                if self._traffic.dialect == Dialect.TTS:
+                    device.open_window = None
                 while self._count_unfinished_uplinks() > self._share * WARM_UP_CONCURRENCY:  # noqa: ASYNC110
                     await asyncio.sleep(TICK_S)
             await self._wait_for_responses()
