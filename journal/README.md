@@ -100,6 +100,8 @@ each named after its symptom.
 - [A node's latency and its cost per uplink](node-latency.md)
 - [The cost of a webhook](webhook-cost.md)
 - [The cost of carrying a webhook](transport-cost.md)
+- [Why a faster idle path cannot reach a third of the cost](idle-uplinks.md)
+- [Queued reports held the senders' connections](held-connections.md)
 - [Keeping API work away from webhooks](api-isolation.md)
 - [Keeping API requests from delaying webhooks](api-request-handling.md)
 - [The CPU time of API requests](api-request-cost.md)

@@ -27,9 +27,9 @@ from cuesta.bench.plan import LoadPlan, RanchPlan, Target, Traffic
 from cuesta.bench.results import GeneratorResult
 from cuesta.client.transport import ClientError, RetryPolicy, Transport
 from cuesta.cluster.tasks import run_concurrently
+from cuesta.integrations.dialect import Dialect
 from cuesta.simulator.measurement.consoles import MAX_OPENING_COUNT, Consoles
 from cuesta.simulator.measurement.samples import OPERATIONS, Operation, Samples
-from cuesta.integrations.dialect import Dialect
 from cuesta.simulator.run.errors import SimulationError
 from cuesta.simulator.run.gateway_broker import serve_gateway_broker
 from cuesta.simulator.run.queue_api import serve_queue_api

@@ -1,0 +1,102 @@
+# Why a faster idle path cannot reach a third of the cost
+
+## Problem
+
+An uplink cost [819 µs](transport-cost.md#a-million-collars), of which 431 were in the nodes and 140 in the ingress. The target is 0.35 times release 0.4.2's cost.
+The plan was to carry idle reports as packed records, and to handle them in columns without touching their collars' objects. **That was not built, and the target is missed.**
+
+Except for [the result](#a-million-collars), figures are from one machine with 32 AMD EPYC cores at a load average of 35 to 100. Variants ran at the same time, with one node, 60,000 to 100,000 collars
+and 1,500 uplinks a second. The load generator's CPU time served as the control, and agreed within 6%.
+
+## Where the time goes
+
+**Wrong guess:** that four of five uplinks are idle. In the benchmark's dawn, 58% are. The others are from collars that await a fence, or have just confirmed one. The CPU time of each call of
+`RanchReconciler.handle_event` in a running node, over 45 s and before any change:
+
+| Event | Per 100 uplinks | µs each | µs per uplink |
+|---|---|---|---|
+| An idle report on the short path | 58 | 61 | 35 |
+| An idle report on the full path | 4 | 128 | 5 |
+| A waiting collar that gets no fragment | 24 | 195 | 47 |
+| A waiting collar that gets one | 10 | 345 | 34 |
+| A receipt | 4 | 285 | 11 |
+| A sent event | 9 | 60 | 5 |
+
+With its share of messages, routing and contacts, an idle report cost an estimated 130 µs, and all idle reports a quarter of the node's 310. So even a free idle path leaves 0.75.
+Columns would not have been free either. Each report's contact is written within 0.5 s with the collar's encoded uplink order, which needs the collar's objects.
+
+The profile afterwards, from a `SIGPROF` sampler in a node that cost 285 µs and an ingress that cost 115:
+
+| Node | Share | Ingress | Share |
+|---|---|---|---|
+| Choosing a gateway and a fragment | 16% | Decoding and converting JSON | 22% |
+| Receptions, the link survey and the uplink log | 12% | Reading the request | 15% |
+| Decoding and ordering reports; sent events | 15% | Sending the response | 18% |
+| Contacts and tracks | 11% | Messages to and from the node | 13% |
+| Admission, routing and the clock | 9% | Classifying | 7% |
+| The enqueue's task, request and response | 9% | Routing and admission | 9% |
+| Messages | 6% | Ticks and waking up, mostly of seven spare processes | 16% |
+| Loading edits; committing receipts | 5%; 3% | | |
+| API relay and estimates; periodic checks; the event loop and garbage collection | 14% | | |
+
+By `perf`, a node spends 82% in the interpreter and 5% in the kernel, and an ingress 54% and 22%. An idle node of ten uses 0.027 cores, or 18 µs for each uplink of this load.
+
+## The node waits for memory
+
+| Experiment, on idle reports in a replay | µs each |
+|---|---|
+| One collar, repeatedly | 15 |
+| 15,000 collars in random order | 28 |
+| The same among the dawn's other events, with parsing in between, and with 6% on the full path | 57 |
+| That on a profile-optimized Python 3.14 instead of an unoptimized 3.11 | 59 to 63 |
+
+The second wrong guess was that fewer Python calls would matter most. A call costs 50 ns with warm caches, and a faster interpreter gains nothing. The time is in cache and TLB misses:
+every float and every byte string is an object of its own, and an uplink reads or replaces those of its collar, its ranch and three gateways.
+
+**The floor** is an estimate. The ingress needs [35 µs](transport-cost.md#where-the-time-went). A node that never missed a cache would need about a quarter of its time, by the first and third rows, or 70 µs.
+The target leaves the two about 240, so it needs most of that. It would take a collar's state in one packed record and the delivery decisions in compiled code.
+
+## Changes
+
+| Change | Gain by itself |
+|---|---|
+| The node moves its heap into huge pages with `MADV_COLLAPSE`, in a thread | Node 288 to 259 and 295 to 268 µs; in a second pair 306 to 274 and 338 to 306. Private memory stayed at 884 MiB. |
+| 6 ms instead of 2 for webhooks in each iteration of the event loop | 279 to 274 and 312 to 306 µs. With 12 ms, 5% to 9% in two pairs. |
+| Idle reports of protocol 2 are decoded without the bit reader, and accepted in one step. Challenges are computed only if the report can answer one. | In the replay, 70 to 60 µs for an idle report |
+| The ingress recognizes a report of version 0 from its first bytes | Classifying 14 to 7.5 µs in the replay |
+| A contact is built with positional arguments. Beyond 15 keywords, Python builds a dictionary for the call. | 14 to 9 µs in the replay |
+| The last three rows together, with the frames below | Node 285 to 267 and 301 to 277 µs; ingress 102 to 95 and 106 to 95 |
+| All ingresses start their batches at the same instants of the system clock, so a node wakes once | Not measured. It matters only on separate machines. |
+
+[Earlier attempts](webhook-cost.md#larger-batches) had found 2% or less for huge pages, in a lightly loaded node and in a synthetic loop. With 80,000 collars, 300 of 380 MB become huge.
+The kernel needs Linux 6.1, and its setting `never` is respected.
+
+## Tried without a sufficient gain
+
+| Attempt | Result |
+|---|---|
+| A codec of our own for binary WebSocket frames | About 6% of the ingress and 2.3% of a node by the profile, so 2% of all. Reverted; commit 5bfd5203 has it. |
+| The ingress holds idle reports for 90 ms, so that they arrive in larger batches | Node 257 and 283 µs against 264 and 285 |
+| The node sleeps from the end of a batch until the next | 256 and 280 µs against the same |
+| Prefetching a collar's fields with `structs.astuple`, for each uplink or for a batch | 28.8 µs against 27.8 |
+| Huge pages in the ingress | 115 and 127 µs against 112 and 118 |
+
+## Protocol 3
+
+In a simulated cell of 330 collars with groups, during an edit, the reconciler took 103 µs for a routine report, and 185 for the third that take the full path. Group frames added 6%.
+That is about what protocol 2's dawn costs the reconciler, but with almost no enqueues. Authentication is 30% of it, and checking the membership and pending commands 14%.
+Only the shared changes above apply to it. A node at the target's rate was not measured, because it needs 450,000 such collars.
+
+## ChirpStack
+
+**The benchmark had measured a degraded mode.** Its warm-up withheld every downlink, so the nodes concluded that enqueues are late, and wrote eight items ahead of each waiting collar's next uplink.
+That explains the few enqueues and receipts of the [earlier runs](transport-cost.md#a-million-collars). The warm-up now transmits ChirpStack's items. That of The Things Stack is unchanged, so that it stays comparable.
+
+| 60,000 collars, at the same time; both phases | Node, µs | All, µs | Enqueues | Receipts | Bytes per collar |
+|---|---|---|---|---|---|
+| The Things Stack | 251; 257 | 518; 548 | 5,359 | 2,051 | 3,700 |
+| ChirpStack, former warm-up | 376; 378 | 646; 676 | 3,068 | 890 | 5,400 |
+| ChirpStack | 397; 421 | 661; 730 | 3,413 | 1,554 | 4,300 |
+
+So ChirpStack costs **1.28 to 1.33 times** as much, against a target of 1.25. That is one run at a load average of 100, in which each variant refused up to 10% of its uplinks.
+The counter reads and their charges are about a quarter of such a node. It was not run again at a million collars.
