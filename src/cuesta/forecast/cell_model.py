@@ -19,9 +19,10 @@ from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import Fence, Point, convert_to_degrees
 from cuesta.protocol.flash import Flash
 from cuesta.protocol.v3.collar import Protocol3Collar
+from cuesta.protocol.v3.commands import SetMembership, build_command_payload
 from cuesta.protocol.v3.signatures import derive_signing_key
 from cuesta.reconciler.links.survey import LinkCounts, sum_counts
-from cuesta.simulator.in_process import FLEET_KEY, CellRun
+from cuesta.simulator.in_process import EPOCH, FLEET_KEY, CellRun
 from cuesta.simulator.scenario import EditWave, NetworkServerSettings, RadioSettings, Scenario
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.fence_shapes import SQUARE_METRES_PER_HECTARE, draw_new_ring
@@ -223,12 +224,15 @@ def _list_effective_capabilities(herd: ObservedHerd) -> list[Capabilities | None
 
 def _install_memberships(run: CellRun, layout: CellLayout) -> None:
     """The real collars are members already, so their copies do not wait for set-ups over the radio."""
+    now = EPOCH + run.cell.time_s
     for ranch in layout.ranches:
         members = run.reconcilers[ranch.ranch_id].groups.roster.members
         for herd in ranch.herds:
             for collar in herd.collars:
                 if isinstance(collar.firmware, Protocol3Collar) and (member := members.get(collar.dev_eui)):
-                    collar.firmware.membership = member.membership
+                    command = SetMembership(member.membership)
+                    payload = build_command_payload(_KEY, collar.dev_eui, int(now) + 1, command)
+                    collar.firmware.receive_downlink(payload, now)
 
 
 def _count_channels(ranches: Sequence[ObservedRanch]) -> int:

@@ -123,6 +123,14 @@ def test_a_superseded_edit_is_left_out_of_the_estimates_and_a_missing_one_is_a_m
     assert (estimates.p90_within_25_percent_ratio, estimates.last_within_range_ratio) == (0.5, 0.5)
 
 
+def test_estimate_of_a_release_is_compared_with_all_of_its_herds():
+    estimates = summarize_edits(
+        create_edit([create_assignment("a", 100)], estimate_s=800, is_release=True),
+        create_edit([create_assignment("b", 400)], estimate_s=800, is_release=True, index=1, herd_id="other"),
+    ).completion_estimates
+    assert (estimates.edit_count, estimates.p90_within_25_percent_ratio) == (1, 1)
+
+
 def test_scheduled_moves_report_their_switch_delay():
     assignments = [
         create_assignment("a", delivered_at_s=100, enforced_at_s=900),

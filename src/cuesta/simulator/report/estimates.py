@@ -1,8 +1,10 @@
 """Compares what the backend predicted on saving with what happened. A missing prediction is a miss."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from itertools import chain
 from math import inf
+
+from msgspec.structs import replace
 
 from cuesta.simulator.report.model import EstimateAccuracy
 from cuesta.simulator.report.percentiles import compute_percentiles, compute_quantiles, compute_ratio
@@ -36,14 +38,26 @@ def summarize_estimates(cells: Sequence[CellResult]) -> EstimateAccuracy:
     )
 
 
-def _list_edits(cell: CellResult) -> Iterator[tuple[EditResult, float]]:
-    """Yield each edit with the time of its herd's next immediate one."""
+def _list_edits(cell: CellResult) -> list[tuple[EditResult, float]]:
+    """List each edit with the time of the next immediate one of its herds.
+
+    A release has a result for each herd, but one estimate for all of them, so those results are joined.
+    """
     next_times_s: dict[tuple[str, str], float] = {}
+    edits: dict[object, tuple[EditResult, float]] = {}
     for result in sorted(cell.edits, key=lambda result: -result.edit.index):
         herd_key = result.edit.ranch_id, result.edit.herd_id
-        yield result, next_times_s.get(herd_key, inf)
+        key = (
+            (result.edit.ranch_id, result.saved_at_s, result.prediction)
+            if result.edit.is_release
+            else result.edit.index
+        )
+        joined, superseded_at_s = edits.get(key, (replace(result, assignments=[]), inf))
+        joined.assignments.extend(result.assignments)
+        edits[key] = joined, min(superseded_at_s, next_times_s.get(herd_key, inf))
         if result.edit.activate_at_s is None:
             next_times_s[herd_key] = result.edit.at_s
+    return list(edits.values())
 
 
 def _compute_error(result: EditResult, predicted_s: float, actual_s: float) -> float:
