@@ -54,6 +54,9 @@ In the second run, the checks marked the silent nodes about 3 s after the cut, a
 so nginx marked the working nodes as failed too, and its fallback sent a third of all requests to the silent ones again. The feed is no longer subject to that timeout. A console whose stream has just broken off now skips it,
 and consoles wait for `Retry-After`, which they had ignored. A rate limit on reconnections was rejected: requests that wait in nginx outlast the console's timeout, and are repeated.
 
+A test of the checks failed in one run of five, for the same reason. The three faults before it had marked both other nodes, and nginx keeps a mark for 10 s, so it used the fallback. The test now has its own cluster.
+A shorter mark would let more requests test a silent node, and a second checked group of nodes was not built.
+
 ### The cold start
 
 With two loads at a time, **neither side was the limit**: nodes were 40% busy and the primary 57% to 70%, and both waited for round trips. All nodes of an otherwise idle cluster were killed four times, alternately:

@@ -65,21 +65,6 @@ async def test_the_standby_takes_over_and_the_owner_catches_up_before_it_answers
     await collar.confirm_new_edit(owner.url)
 
 
-async def test_a_load_balancer_is_asked_to_check_its_nodes_while_one_is_silent(harness, collar):
-    silent_node = collar.list_nodes()[0]
-    node = collar.list_nodes()[1]
-
-    async def get_check_count():
-        return (await harness.get_metrics(node))["cuesta_load_balancer_checks_total",]
-
-    async def is_checked():
-        return await get_check_count() > check_count
-
-    check_count = await get_check_count()
-    async with harness.inject_fault("pause", silent_node):
-        await wait_until("a load balancer has checked the node", is_checked)
-
-
 @pytest.mark.parametrize("is_heard", [True, pytest.param(False, marks=WAITS_FOR_FIRST_CONTACT)])
 async def test_the_standby_delivers_when_the_owner_and_the_database_fail_together(harness, collar, is_heard):
     owner, standby, other = collar.list_nodes()
