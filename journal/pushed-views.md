@@ -97,6 +97,9 @@ Two simultaneous runs had 300,000 collars, 1,500 uplinks a second and 1,000 cons
 | API workers, in cores | 0.238 | 0.229 |
 | The `console` p99 of two phases, in s | 0.86, 1.14 | 0.86, 0.90 |
 
+On an idle machine, three alternating pairs of such runs then showed that the consoles add 0.16 cores: 0.11 in the API workers, 0.03 each in the nodes and nginx, and no more than the variation in the store.
+While first contacts are being announced they add 0.43, probably because each announcement reloads its ranch's view.
+
 **Wrong guess:** that the workers would gain as much. A profile of a stream worker is flat: a third is reloads, a third ticks, and a tenth relaying. In the node, a sixth of the samples are the one TCP write of each message.
 
 The routine update first marked itself by inverting a new last column. PostgreSQL omits an updated row's unchanged end from the WAL, so that logged every status again. It now suspends the trigger with a setting of its transaction.

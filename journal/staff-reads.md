@@ -50,6 +50,14 @@ A page of 10,000 collars took 354 ms in a quieter run after the change of encodi
 shows, at 55 to 100 µs a row, and now has the timeout of a bulk request. The gateways' query looks up each waiting collar by key, so
 that its plan can be reused. That is slower than the former join for the ranch of 55,000, all of whose collars wait.
 
+## Two later changes
+
+**`status.csv` did not only cost what it shows.** Listing a ranch of 55,000 in pages of 1,000 took 3.4 s, and in one statement 1.2 s. The probable cause was a merge join, which reads all contacts that precede its page.
+With a lookup by key, the pages take 1.3 s too. The export then took 3.7 s at three million collars, of which over half is Python. It is still the slowest read after a first stream.
+
+With 10,000 consoles, the slowest overview took 2.5 s. That run was not traced, and the consoles' scan then kept the primary busy. But each request also started up to 5 s of renewals in the worker that had served it, which serves
+edits too. The bulk worker now runs them. The benchmark above has one process, so it cannot show that change's gain.
+
 ## A slow read blamed the database
 
 Every timeout was reported as `store_unavailable`. After a read's timeout, the API now runs one barrier for at most 0.4 s. If that succeeds,

@@ -1,5 +1,6 @@
 """Assembles the public API and the console into one ASGI application."""
 
+from collections.abc import Callable
 from importlib.metadata import version
 from typing import Any
 
@@ -72,7 +73,13 @@ class _Application(FastAPI):
         return document
 
 
-def create_app(database: Database, settings: NodeSettings, live_view: LiveView, clock: Clock) -> FastAPI:
+def create_app(
+    database: Database,
+    settings: NodeSettings,
+    live_view: LiveView,
+    clock: Clock,
+    delegate_renewal: Callable[[float], None] | None = None,
+) -> FastAPI:
     app = _Application(
         title="Cuesta",
         version=version("cuesta"),
@@ -85,7 +92,7 @@ def create_app(database: Database, settings: NodeSettings, live_view: LiveView, 
         strict_content_type=False,
         generate_unique_id_function=lambda route: route.name,
     )
-    app.state.context = ApiContext(database, settings, live_view, clock)
+    app.state.context = ApiContext(database, settings, live_view, clock, delegate_renewal=delegate_renewal)
     app.state.view_hub = ViewHub(app.state.context)
     add_problem_handlers(app)
     modules = (

@@ -7,7 +7,6 @@ import socket
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, nullcontext, suppress
-from dataclasses import replace
 from functools import partial
 from typing import Any, cast
 
@@ -82,9 +81,8 @@ class ApiWorker:
         self._notifier = Notifier(self._database, clock, BackgroundTasks())
         self._log_pruner = StatusLogPruner(self._database)
         live_view = cast(LiveView, _RemoteLiveView(self._channel))
-        self._app = create_app(self._database, settings, live_view, clock)
         delegate_renewal = partial(self._channel.start_call, "delegate_renewal")
-        self._app.state.context = replace(self._app.state.context, delegate_renewal=delegate_renewal)
+        self._app = create_app(self._database, settings, live_view, clock, delegate_renewal)
         load_edit_code(self._app)
 
     def run(self, connection: socket.socket) -> None:
