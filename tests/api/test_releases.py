@@ -338,6 +338,44 @@ async def test_the_area_grows_under_one_release(server, ranch, bulls):
     assert_problem(await server.send_request("POST", f"/v1/releases{path}", {}), 409, "release_undone")
 
 
+@pytest.mark.parametrize("selector", ["repetition", "herd", "ranch", "area"])
+@pytest.mark.parametrize("change", ["fence", "pen", "scheduled move"])
+async def test_a_further_request_suspends_what_was_saved_since_the_release(server, ranch, change, selector):
+    await ranch.move_herd()
+    release = await post_release(server, ranch_ids=[ranch.id])
+    fields = {"dev_euis": ranch.dev_euis[:1]} if change == "pen" else {"herd_id": HERD_ID}
+    activate_at = datetime.now(UTC) + timedelta(days=1) if change == "scheduled move" else None
+    await ranch.client.save_edit(EditRequest(geometry=WEST_PADDOCK, activate_at=activate_at, **fields))
+    path = "" if selector == "repetition" else f"/{release['id']}/extend"
+    bodies = {
+        "herd": {"herds": [{"ranch_id": ranch.id, "herd_id": HERD_ID}]},
+        "area": {"geometry": WEST_FIRE},
+    }
+    plan_path = f"/collars/{ranch.dev_euis[0]}/plan"
+    earlier_plan = (await ranch.send_request("GET", plan_path)).json
+
+    for _ in range(2):
+        result = await post_release(server, path, **bodies.get(selector, {"ranch_ids": [ranch.id]}))
+    plan = (await ranch.send_request("GET", plan_path)).json
+    assert (plan["current"]["edit"]["kind"], plan["moves"]) == ("release", [])
+    assert [each["kind"] for each in await list_changes(ranch)] == ["release", "release"]
+
+    await post_release(server, f"/{result['id']}/undo")
+    plan = (await ranch.send_request("GET", plan_path)).json
+    assert len(plan["moves"]) == len(earlier_plan["moves"])
+    assert plan["current"]["is_individual"] == (change == "pen")
+
+
+async def test_an_extension_reports_the_next_move_of_a_herd_that_was_fenced_again(server, ranch):
+    await ranch.move_herd()
+    release = await post_release(server, geometry=WEST_FIRE)
+    await ranch.move_herd(NORTH_PADDOCK)
+    await ranch.move_herd(EAST_PADDOCK, activate_at=datetime.now(UTC) + timedelta(days=1))
+    extended = await post_release(server, f"/{release['id']}/extend", geometry=EAST_FIRE)
+    assert (map_herds(extended), list_codes(extended)) == ({HERD_ID: "fenced_again"}, ["herds_approaching"])
+    assert len(await list_events(ranch, "hazard_conflict")) == 1
+
+
 async def test_an_undo_resumes_plans_and_leaves_fenced_herds_alone(server, ranch, bulls):
     later = await ranch.move_herd(NORTH_PADDOCK, activate_at=datetime.now(UTC) + timedelta(days=1))
     fence = await get_fence(ranch, HERD_ID)
@@ -456,6 +494,14 @@ def make_circle(position_count, radius_m=400):
     return make_polygon([(r * math.cos(a), r * math.sin(a)) for r, a in zip(radii, angles, strict=True)])
 
 
+def make_lattice(strip_count):
+    """The strips have few positions, and their union has many."""
+    offsets = range(0, 100 * strip_count, 100)
+    strips = [make_rectangle(each, 0, each + 30, offsets.stop) for each in offsets]
+    strips += [make_rectangle(0, each, offsets.stop, each + 30) for each in offsets]
+    return {"type": "MultiPolygon", "coordinates": [make_polygon(each)["coordinates"] for each in strips]}
+
+
 @pytest.mark.parametrize(
     ("body", "status", "code"),
     [
@@ -470,6 +516,7 @@ def make_circle(position_count, radius_m=400):
             "too_wide",
         ),
         ({"geometry": make_circle(20_100)}, 422, "too_many_corners"),
+        ({"geometry": make_lattice(100)}, 422, "too_many_corners"),
         ({"geometry": WEST_FIRE, "ranch_ids": ["missing"]}, 422, "unknown_ranch"),
     ],
 )

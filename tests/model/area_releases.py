@@ -163,10 +163,17 @@ class AreaReleases:
             is_certain = (
                 any(area.intersects(shapely.Point(*each.values())) for each in positions)
                 or any(_touches(area, SHAPES[fence[0]]) for fence in fences if len(fence) == 1)
-                or (index in step.ranch_indexes and herd_id not in listed_ids)
+                or index in step.ranch_indexes
                 or (index, herd_id) == (0, step.herd_id)
             )
-            is_covered = herd_id in listed_ids and model.get_current_move(key).release_label
+            is_covered = (
+                herd_id in listed_ids
+                and model.get_current_move(key).release_label
+                and not model.list_pending_moves(key)
+                and not any(
+                    model.timelines[model.get_collar(each["dev_eui"]).timeline_key] for each in members
+                )
+            )
             # A collar can still hold an earlier fence, and the outline of a transit fence is unknown.
             moves = [move for move in model.timelines[key] if move.time_s <= model.now_s]
             fences += [move.fence for move in moves]

@@ -9,12 +9,14 @@ from shapely import MultiPolygon, Polygon
 from shapely.affinity import translate
 from shapely.geometry.base import BaseGeometry
 
+from cuesta.geometry.coordinates import check_position_count
 from cuesta.geometry.geojson import MAX_INPUT_POSITION_COUNT, format_geometry, parse_polygons
 from cuesta.geometry.polygons import build_fence_polygon, check_extent, list_polygons, measure_polygon_area_ha
 from cuesta.geometry.projection import Coordinates, wrap_longitude
 from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE, HALF_TURN, Fence
 
 MAX_AREA_POSITION_COUNT = 20_000
+_MAX_UNION_POSITION_COUNT = 2 * MAX_AREA_POSITION_COUNT  # Each crossing of two outlines adds positions.
 _GRID_UNIT_DEG = 1 / GRID_UNITS_PER_DEGREE
 
 
@@ -29,7 +31,9 @@ class Area:
     @classmethod
     def parse(cls, geometry: object) -> Self:
         """Validate an untrusted GeoJSON Polygon or MultiPolygon. Its polygons may overlap."""
-        return cls.unite(parse_polygons(geometry, MAX_AREA_POSITION_COUNT))
+        area = cls.unite(parse_polygons(geometry, MAX_AREA_POSITION_COUNT))
+        check_position_count(int(shapely.get_num_coordinates(area._shape)), _MAX_UNION_POSITION_COUNT)
+        return area
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:

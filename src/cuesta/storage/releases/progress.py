@@ -31,12 +31,16 @@ _SELECT_UNDONE_CHANGES = """
 """
 _SELECT_HERDS = """
     WITH present AS (
-        SELECT herd_key, ranch_id, herd_id, moves::text, source_keys, plan_time
-        FROM herds JOIN ranches USING (ranch_id)
+        SELECT herd_key, ranch_id, herd_id, moves::text, plan_time, EXISTS (
+            SELECT FROM cohorts
+            WHERE ranch_id = h.ranch_id AND herd_key = h.herd_key AND individual_moves::text <> '[]' OFFSET 0
+        ) AS has_pens
+        FROM herds h JOIN ranches USING (ranch_id)
         WHERE ranch_id IN (SELECT ranch_id FROM release_tasks WHERE release_id = $1)
     ), listed AS (SELECT * FROM release_herds WHERE release_id = $1 AND reason NOTNULL)
     SELECT herd_key, coalesce(present.ranch_id, listed.ranch_id) AS ranch_id,
-        coalesce(present.herd_id, listed.herd_id) AS herd_id, moves, plan_time, reason, longitude, latitude
+        coalesce(present.herd_id, listed.herd_id) AS herd_id,
+        moves, plan_time, has_pens, reason, longitude, latitude
     FROM present FULL JOIN listed USING (herd_key) ORDER BY 2, 3
 """
 # A collar counts as fenced until it has confirmed a due version that has no fence.
@@ -72,6 +76,7 @@ class ListedHerd:
     state: HerdState
     location: tuple[float, float] | None
     is_resumable: bool  # An undo of the release would leave it under no other release.
+    is_covered: bool  # It is pending, or it is released and has no pen and no scheduled move.
     collar_count: int = 0  # Only `count_fenced_collars` sets the counts.
     fenced_count: int = 0
 
@@ -173,13 +178,14 @@ def _list_herds(
         )
         task_states.update(dict.fromkeys(task["herd_keys"], "resumed" if task["scope"] == "undo" else state))
     herds = []
-    for key, ranch_id, herd_id, moves, plan_time, reason, longitude, latitude in rows:
+    for key, ranch_id, herd_id, moves, plan_time, has_pens, reason, longitude, latitude in rows:
         state = task_states[key]
-        is_resumable = state == "pending"
+        is_resumable = is_covered = state == "pending"
         if moves is None:
             state = "deleted"
         else:
-            due_moves = NO_MOVE, *list_due_moves(decode_timeline(moves), max(plan_time, get_time(ranch_id)))
+            timeline = decode_timeline(moves)
+            due_moves = NO_MOVE, *list_due_moves(timeline, max(plan_time, get_time(ranch_id)))
             due_move = due_moves[-1]
             if not (reason or state or due_move.release_id in change_ids):
                 continue
@@ -187,8 +193,10 @@ def _list_herds(
                 kept_moves = [each for each in due_moves if each.release_id not in reverted_ids]
                 is_resumable = not kept_moves[-1].release_id
             if due_move.release_id and state != "pending":
-                state = "released"
+                state, is_covered = "released", due_move == timeline[-1] and not has_pens
             state = state or ("fenced_again" if due_move.fence_digest else "no_fence")
         location = None if longitude is None else (longitude, latitude)
-        herds.append(ListedHerd(ranch_id, key, herd_id, reason or "split", state, location, is_resumable))
+        herds.append(
+            ListedHerd(ranch_id, key, herd_id, reason or "split", state, location, is_resumable, is_covered)
+        )
     return herds

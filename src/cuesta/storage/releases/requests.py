@@ -61,8 +61,8 @@ async def select_herds(
 ) -> Selection:
     """Select herds for a new release, or those that `target` adds to the release `release_id`.
 
-    A herd that was fenced again is selected again only if it is named, or if the new part of the area
-    touches it. One whose ranch failed is always selected again.
+    A herd that has a new fence, pen or scheduled move is selected again only if it or its ranch is named, or
+    if the new part of the area touches it. One whose ranch failed is always selected again.
     """
     async with database.read(BULK_TIMEOUT_S) as connection:
         states, area, added_area = {}, target.area, target.area
@@ -94,16 +94,16 @@ async def select_herds(
             raise InvalidInputError(message, "unknown_herd", ranch_id=ranch_id, herd_id=herd_id)
         for herd in herds:
             state = states[herd.key].state if herd.key in states else None
-            if state in ("pending", "released"):
+            if state and states[herd.key].is_covered:
                 herd.reason = None
             elif state == "failed" or (herd.ranch_id, herd.herd_id) in named_herds:
                 herd.reason = herd.reason or "named"
-            elif herd.ranch_id in whole_ranch_ids and not state:
+            elif herd.ranch_id in whole_ranch_ids:
                 herd.reason = "ranch"
         selected = [each for each in herds if each.reason]
         others = [each for each in herds if target.area and not each.reason and each.key not in states]
         unlocated = [each for each in others if not each.is_located]
-        approaching = [each for each in others if each.conflict]
+        approaching = [each for each in herds if each.conflict and not each.reason]
         await count_collars(connection, [*selected, *unlocated, *approaching])
     unlocated = [each for each in unlocated if each.collar_count]
     whole_ranch_ids -= {each.ranch_id for each in states.values()} - {each.ranch_id for each in selected}
@@ -188,7 +188,7 @@ async def extend_release(database: Database, request: Request, release_id: str, 
             )
         # A concurrent extension can have selected the same herds.
         progress = await fetch_progress(connection, release_id, request.get_time)
-        keys = {each.key for each in progress.herds if each.state in ("pending", "released")}
+        keys = {each.key for each in progress.herds if each.is_covered}
         await _insert_selection(connection, release_id, request.author, selection, keys)
 
 
@@ -246,7 +246,7 @@ async def _find_equal_release(
     if release_id is None:
         return None
     herds = (await fetch_progress(connection, release_id, get_time)).herds
-    keys = {each.key for each in herds if each.state in ("pending", "released")}
+    keys = {each.key for each in herds if each.is_covered}
     return release_id if all(each.key in keys for each in selection.herds) else None
 
 
