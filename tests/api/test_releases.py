@@ -436,6 +436,13 @@ async def test_progress_names_the_collars_that_are_still_fenced(server, ranch, b
     assert (await get_release(server, release, "/collars"))["items"][0]["cause"] == "gateway_silent"
 
 
+async def test_a_misspelled_ranch_is_not_shown_as_having_no_fenced_collar(server, ranch, bulls):
+    release = await post_release(server, ranch_ids=[ranch.id])
+    reply = await server.send_request("GET", f"/v1/releases/{release['id']}/collars?ranch_id=missing")
+    assert_problem(reply, 404, "not_found")
+    assert len((await get_release(server, release, f"/collars?ranch_id={ranch.id}"))["items"]) == 5
+
+
 async def test_the_area_is_a_hazard_until_it_is_ended(server, ranch, other_ranch, bulls):
     await other_ranch.move_herd(NORTH_PADDOCK)
     release = await post_release(server, geometry=WEST_FIRE, name="Ridge fire")

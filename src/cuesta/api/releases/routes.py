@@ -30,6 +30,7 @@ from cuesta.schema.releases import (
 )
 from cuesta.storage.connection.database import BULK_TIMEOUT_S
 from cuesta.storage.errors import OutcomeUnknownError, StoreUnavailableError
+from cuesta.storage.ranches.ranch_records import fetch_ranch
 from cuesta.storage.releases import progress, records, requests
 from cuesta.storage.releases.records import ReleaseRecord
 
@@ -100,6 +101,8 @@ async def list_fenced_collars(
     get_time = context.clock.get_time
     async with context.database.read(BULK_TIMEOUT_S) as connection:
         await records.fetch_release(connection, release_id)
+        if ranch_id:  # For a misspelled ranch, an empty list would mean that all its collars are released.
+            await fetch_ranch(connection, ranch_id)
         herds = (await progress.fetch_progress(connection, release_id, get_time)).herds
         herds = [each for each in herds if each.state != "resumed" and ranch_id in (None, each.ranch_id)]
         entries = await progress.list_fenced_collars(connection, herds, get_time, cursor or "", limit + 1)
