@@ -8,6 +8,8 @@ from msgspec import structs
 
 from cuesta.protocol.v3.report import Format
 from cuesta.protocol.v3.report_codec import decode_report
+from cuesta.reconciler.groups.burst_layout import BurstLayout, SlotPlan
+from cuesta.reconciler.settings import DeliverySettings
 from cuesta.simulator.in_process import EPOCH
 from cuesta.simulator.world.messages import Webhook
 from tests.reconciler.test_full_gateways import get_radio
@@ -71,6 +73,13 @@ def test_members_open_more_windows_on_lossy_links(loss, burst_frame_count, expec
         each.membership.group.schedule.window_count for each in herd.firmwares if each.membership
     )
     assert counts[expected_count] >= 95
+
+
+@pytest.mark.parametrize(("rx1_delay_s", "expected_count"), [(1, 4), (5, 4), (6, 3), (12, 2)])
+def test_further_windows_leave_time_for_a_burst(rx1_delay_s, expected_count):
+    layout = BurstLayout(DeliverySettings(rx1_delay_s=rx1_delay_s))
+    assert layout.build_schedule(SlotPlan(7), 30).window_count == expected_count
+    assert layout.get_max_member_count(SlotPlan(7)) >= 30
 
 
 def test_member_of_a_compact_group_is_prompted_until_its_receipt_is_heard(monkeypatch):

@@ -79,7 +79,7 @@ class Protocol3Reporter:
     ) -> bytes:
         """`state` has every value but the area. It has both a position and an offset, if both exist."""
         self._update_pending_counts(state, now)
-        # The repetitions are close together, so that they can all be lost for one reason.
+        # One cause can lose all repetitions, which are close together. Idle reports then keep their receipts.
         self._uncounted_fields = _RECEIPT_FIELDS if is_repeating_receipt else ()
         was_pending_field_sent, self._was_pending_field_sent = self._was_pending_field_sent, False
         if max_payload_bytes < MIN_WHOLE_REPORT_LIMIT_BYTES:
@@ -142,9 +142,8 @@ class Protocol3Reporter:
     def _count_fields(self, state: Protocol3Report, fields: list[Format]) -> None:
         """Record that a report has `fields`."""
         for field in fields:
-            if (
-                remaining_count := self._pending_counts.pop(field, 0) - (field not in self._uncounted_fields)
-            ) > 0:
+            remaining_count = self._pending_counts.pop(field, 0) - (field not in self._uncounted_fields)
+            if remaining_count > 0:
                 self._pending_counts[field] = remaining_count
             if field in self._queue:
                 self._queue.remove(field)

@@ -24,9 +24,7 @@ from cuesta.protocol.v3.membership import MAX_MEMBER_COUNT, SEED_BITS, TIME_UNIT
 from cuesta.reconciler.settings import DeliverySettings
 
 MIN_WINDOW_COUNT = 2  # The second window repeats a first fragment through another gateway.
-MAX_WINDOW_COUNT = (
-    4  # Members open more windows only on lossy links. A compact burst leaves no time for them.
-)
+MAX_WINDOW_COUNT = 4  # Members open more than two only on lossy links.
 WINDOW_SPACING_MS = 1200  # The Things Stack needs more than a second between the frames of one session.
 MIN_CHANNEL_COUNT = 3  # Every region has this many uplink channels.
 MAX_MEMBERS_PER_SLOT = 6  # A gateway has eight demodulators.
@@ -34,6 +32,7 @@ MAX_FRAME_DURATION_MS = 700  # This is the longest airtime of a group frame.
 
 _RX2_TIMEOUT_MS = 400  # An empty RX2 window has closed after this time at any data rate.
 _MAX_WINDOW_SPACING_MS = 2400
+_MIN_BURST_LIMIT_MS = 6000  # Further windows must leave a burst this much time.
 _CLOCK_MARGIN_MS = 20  # The error of a member's clock must not put its last window beyond the limit.
 _SPARE_FACTOR = 1.1  # A burst has room for a few later members, such as replaced collars.
 _MEDIUM_MEMBER_COUNT = 64
@@ -46,10 +45,6 @@ class SlotPlan(NamedTuple):
     channel_count: int = MIN_CHANNEL_COUNT
     is_compact: bool = False
     is_large: bool = False  # A large group needs fewer frames, but unicast takes longer to replace them.
-
-    @property
-    def window_count(self) -> int:
-        return MIN_WINDOW_COUNT if self.is_compact else MAX_WINDOW_COUNT
 
 
 class BurstLayout:
@@ -82,7 +77,7 @@ class BurstLayout:
             members_per_slot=members_per_slot,
             window_offset_ms=ceil(burst_ms / TIME_UNIT_MS) * TIME_UNIT_MS + self._pause_ms,
             window_spacing_ms=WINDOW_SPACING_MS,
-            window_count=plan.window_count,
+            window_count=self._count_windows(plan),
             is_compact=plan.is_compact,
         )
 
@@ -149,8 +144,15 @@ class BurstLayout:
     def _build_polling_mask(self, schedule: BurstSchedule, phase_ms: int) -> int:
         return _build_rounds_mask(phase_ms, self._get_burst_ms(schedule))
 
+    def _count_windows(self, plan: SlotPlan) -> int:
+        """A compact burst, or a long RX1 delay, leaves no time for further windows."""
+        spare_ms = MAX_LISTEN_DELAY_MS - self._pause_ms - _MIN_BURST_LIMIT_MS
+        count = MIN_WINDOW_COUNT if plan.is_compact else 1 + spare_ms // WINDOW_SPACING_MS
+        return min(max(count, MIN_WINDOW_COUNT), MAX_WINDOW_COUNT)
+
     def _get_max_slot_count(self, plan: SlotPlan) -> int:
-        max_burst_ms = MAX_LISTEN_DELAY_MS - self._pause_ms - (plan.window_count - 1) * WINDOW_SPACING_MS
+        windows_ms = (self._count_windows(plan) - 1) * WINDOW_SPACING_MS
+        max_burst_ms = MAX_LISTEN_DELAY_MS - self._pause_ms - windows_ms
         return max(max_burst_ms // get_slot_ms(plan.spreading_factor, plan.is_compact), 0)
 
     def _get_burst_ms(self, schedule: BurstSchedule) -> int:

@@ -134,10 +134,9 @@ class GroupSender:
         return self._round_index + -self._round_index % ROUNDS_PER_CYCLE
 
     @property
-    def _is_spare_window(self) -> bool:
-        """Return False for a round's first window, and for the second one of an idle round."""
-        window_index = self._window_count - 1 - len(self._windows)
-        return window_index > (self._round_index % ROUNDS_PER_CYCLE == 0)
+    def _window_index(self) -> int:
+        """Return the index of the window that is being filled."""
+        return self._window_count - 1 - len(self._windows)
 
     def _is_polling(self, transfer: MemberTransfer) -> bool:
         return transfer.is_polling or self._round_index - 1 in transfer.sent_rounds
@@ -159,11 +158,10 @@ class GroupSender:
         if self._last_frame and self._last_frame.downlink.error:
             self._revert_frame(self._last_frame)
         self._last_frame = None
-        window_index = self._window_count - 1 - len(self._windows)
-        if reservation := self._reservations.pop((self._round_index, window_index), None):
+        if reservation := self._reservations.pop((self._round_index, self._window_index), None):
             self._held_slot = reservation.gateway_id, window
             self._frames.cancel_frame(reservation)  # Its capacity is now free for the best gateway's frame.
-        if window_index == 0:
+        if self._window_index == 0:
             self._evaluate_burst(now)
         if window.start_ms / 1000 - now >= MIN_LEAD_TIME_S:
             self._last_frame = self._send_fragment(window, now) or self._send_test_frame(window, now)
@@ -219,6 +217,16 @@ class GroupSender:
 
     def _estimate_cost_s(self, gateway_id: str, window: GroupWindow, now: float) -> float:
         return COST_WEIGHT * self._frames.estimate_cost_s(gateway_id, window.start_ms / 1000, now)
+
+    def _estimate_repetition_cost_s(self, gateway_id: str, window: GroupWindow) -> float:
+        """The first repetition of an idle round is free, because a member that misses it loses a cycle."""
+        free_window_count = 2 if self._round_index % ROUNDS_PER_CYCLE == 0 else 1
+        is_free = self._window_index < free_window_count
+        return (
+            0.0
+            if is_free
+            else LAST_SLOT_COST_S * self._frames.has_few_slots(gateway_id, window.start_ms / 1000)
+        )
 
     def _rank_gateways(self, collars: Sequence[CollarState], window: GroupWindow, now: float) -> list[str]:
         """List the gateways that cover most of `collars`, the best first. Unicast may need a nearer one."""
@@ -321,8 +329,7 @@ class GroupSender:
         gains_s = {
             gateway_id: predict_gain_s(coverage, choice.needs, gateway_id)
             - self._estimate_cost_s(gateway_id, window, now)
-            - LAST_SLOT_COST_S
-            * (self._is_spare_window and self._frames.has_few_slots(gateway_id, window.start_ms / 1000))
+            - self._estimate_repetition_cost_s(gateway_id, window)
             for gateway_id in coverage.gateway_ids
         }
         frame = self._send_payload(_rank_keys(gains_s, MIN_GAIN_S), window, choice.payload, now)
