@@ -42,6 +42,11 @@ The benchmark now builds all 864 million positions, and reads through nginx and 
 6.1 to 9.9 above. Its generator differs: each collar keeps its phase in the hour, and starts each hour at a random place. The size depends on
 how far animals walk between reports, so both are estimates for simulated walks of about 40 m. [Performance](../docs/performance.md#tracks-and-grazing) has the times.
 
+Two earlier runs, at a load average of about 75, had medians of 35 to 88 ms for a day's track, but single requests of up to 292 ms. In a small run the only slow request
+coincided with a full garbage collection of the benchmark's own process, so it now freezes its heap. The next run had no request above 157 ms. Its
+machine was also less busy, so it does not show which of the two removed them. The first run had the hard case of the grazing records at up to 2.5 s,
+before [its matching was made faster](grazing-records.md#speed).
+
 ## Bursts lost their positions
 
 Positions were taken from the drained contacts, twice a second, and a contact has only its collar's latest position. I assumed that this was
