@@ -100,3 +100,7 @@ That explains the few enqueues and receipts of the [earlier runs](transport-cost
 
 So ChirpStack costs **1.28 to 1.33 times** as much, against a target of 1.25. That is one run at a load average of 100, in which each variant refused up to 10% of its uplinks.
 The counter reads and their charges are about a quarter of such a node. It was not run again at a million collars.
+
+## A million collars
+
+`cuesta bench --collars 1000000 --nodes 10 --cores 16 --rate 15000 --rate 15000 --duration 20 --warm-up --json` compares this release with 0.4.2.
