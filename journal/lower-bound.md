@@ -65,4 +65,29 @@ Not repaired:
 - A group member is granted a free fragment every few seconds, although a group frame takes 30 s and a quick unicast costs airtime. Charging either would add about a minute.
 - The run's own time to the first report would be a tight bound, near 290 s. It depends on the burst times that this scheduler chose, so it is reported as a phase instead.
 - Cells count as independent. A scheduler that gave every cell the same burst time could beat the bound of a simultaneous release by luck.
-- Nobody but its author has checked the argument.
+
+## Independent review
+
+**Verdict: the bound does not hold for every scheduler.** It holds, as far as a second reader could find, for those that leave a collar idle until
+it has an edit, and whose groups have independent burst times.
+
+**A scheduler that beats it.** It sends each collar, during the warm-up, the first fragment of a transfer that it never completes. The collar then
+reports every 30 s for up to 12 hours, and the real transfer replaces the false one. It needs no knowledge of the edit. One herd of 150 collars of protocol 1,
+four gateways, no frame loss, no per-minute limit, 900 s of warm-up, in process, p99 in seconds:
+
+| Seed | Bound | The tests' plain scheduler | With polling |
+|---|---|---|---|
+| 1 | 330 | 627 | 202 |
+| 2 | 330 | 380 | 137 |
+| 3 | 330 | 533 | 361 |
+
+The manual had this as an assumption about collars, but it restricts the scheduler. It costs ten times the uplinks, so it is no use in production. A bound that
+admitted it would lose the wait for the first report, which is nearly all of the bound with groups. So the figure stays, the manual states the restriction, and
+a test that is expected to fail keeps the counterexample. The backend does not do this, so the published comparisons stand.
+
+**A second gap, by calculation only.** Edits of one cell at different times count as independent samples. For the 12 herds above, edited 1 s apart, the bound is
+about 170 s. A scheduler that gives them one burst time confirms all within 100 s in about a quarter of its runs, not in one of 1,000. It gains nothing on average, and
+nothing once the edits are spread at random over several cycles, as in `dawn`.
+
+Read without finding a gap: the uniform wait for the first report, which is optimistic for any jitter; the order of arrival in the linear program; the bursts that it
+allows each limit; and the edits that it serves at no cost. The fragment count is a stated condition, not a proven minimum.

@@ -1,12 +1,15 @@
 import numpy as np
 import pytest
 
+from cuesta.protocol.fence import Assignment
+from cuesta.protocol.fragment import PORT, plan_transfer
 from cuesta.simulator.report.lower_bound.batches import BatchSet, bound_success_probability
 from cuesta.simulator.report.lower_bound.search import compute_lower_bound
 from cuesta.simulator.report.summary import build_report
 from cuesta.simulator.scenario_loading import load_scenario
 from cuesta.simulator.world.edit_plan import PlannedEdit, plan_edits
 from cuesta.simulator.world.layout import build_layout
+from cuesta.simulator.world.messages import QueueItem, QueueRequest
 from cuesta.simulator.world.results import AssignmentResult, CellResult, EditResult, LinkResult, TrafficCounts
 from tests.support.world import CellDriver, load_small_scenario
 
@@ -113,3 +116,23 @@ def test_no_run_beats_the_bound(driver_type, gateway_count, limit, burst_frames)
     assert report.link_bound_p99_s <= report.lower_bound_p99_s < report.latency_s.p99
     if gateway_count == 1:
         assert report.latency_s.p99 < 1.3 * report.lower_bound_p99_s
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The bound assumes that collars are idle.")
+def test_a_scheduler_that_keeps_collars_polling_does_not_beat_the_bound():
+    """Before the edit, each collar gets the first fragment of a transfer that is never completed."""
+    scenario = load_small_scenario(
+        "fleet.collar_count=150",
+        "fleet.gateway_count=4",
+        "collar.protocol_1_fraction=1",
+        "radio.max_downlinks_per_minute=0",
+        "warmup_s=900",
+    )
+    [layout], [edit] = build_layout(scenario), plan_edits(scenario)
+    driver = CellDriver(scenario, layout, [edit])
+    plan = plan_transfer(Assignment(1, edit.fence), is_raw=True)
+    for collar in layout.ranches[0].herds[0].collars:
+        item = QueueItem(PORT, plan.build_payload(bytes(16), collar.dev_eui, 0))
+        driver.cell.update_queue(QueueRequest(collar.dev_eui, [item], replace=True))
+    report = build_report(scenario, [driver.run_rollout()], wall_time_s=0, settings={})
+    assert report.lower_bound_p99_s < report.latency_s.p99
