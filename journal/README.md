@@ -24,6 +24,7 @@ each named after its symptom.
 - [Why protocol 3 is slower in a storm](long-reports-in-a-storm.md)
 - [Compact groups, for full uplink channels](compact-groups.md)
 - [Setting up groups sooner](faster-set-ups.md)
+- [The last collars of a herd](last-collars.md)
 - [Does a stolen collar cost only time?](stolen-collars.md)
 - [One frame for a group of collars](group-delivery.md)
 - [One stolen collar could give its group a fence](group-key-forgery.md)

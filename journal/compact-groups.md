@@ -85,6 +85,6 @@ Times are seconds on the real cluster: seed 802 before, and seed 804 after.
 ## What stands in the way
 
 99% of the collars *enforce* their fence within 9 minutes. Of the receipts, 72% are heard in their own round, and 84% of the rest in the next idle one (seed 2). So 4.5% need the second idle
-round, which puts the p99 at 13 to 14. Getting below 1% needs two more attempts for just those collars. That takes prompts, for which the gateways have no slots.
+round, which puts the p99 at 13 to 14. Getting below 1% needs two more attempts for just those collars. That takes prompts, for which the gateways have no slots at the peak. [They have one cycle later.](last-collars.md#full-channels)
 
 The last collars are those that lose nearly every collision. Bursts fill the whole cycle, so a collar outside them is heard a quarter of the time, or less.

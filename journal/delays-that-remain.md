@@ -10,7 +10,7 @@ acknowledgement was lost. No event, counter, log or statistic differs, so P7 nee
 [drop its handover](firmware-rollback.md), which P8 forbids. A release has no handover, and does not wait.
 
 **Groups.** A new owner has not heard the earlier members of a burst, so they wait for the next one. Six configurations of US915, on both servers and at the slowest data rate,
-all formed their groups. The one run without groups was not reproduced. No group is formed while no owner lasts for 630 s. `tests/reconciler/test_group_faults.py`
+all formed their groups. The one run without groups was not reproduced. No group is formed while no owner lasts for 330 s. `tests/reconciler/test_group_faults.py`
 shows that the first case costs one cycle, and that unicast delivers in the second, as GRP3 says.
 
 **A superseded fence can still be completed.** The Things Stack can only replace a whole queue, which [loses other services' items](shared-device-queue.md#the-repair-is-removed).

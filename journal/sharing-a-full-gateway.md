@@ -81,4 +81,4 @@ Before this work, the same kind of run had a p99 of 824 s in process, and 79 of 
 - **Loss in bursts.** With 24% of frames lost in runs of four, 1% of the links lose twelve in a row. A member gets two tries in 300 s, and another collar one. The bound grants
   members every fragment, so it stays at 3 minutes.
 - **More than about 700 collars on a gateway** cannot be set up in two hours. With 1,253 (seed 3034), half had no group, and the p99 was 218 minutes. A set-up is one downlink and
-  a fence two, so setting up one group after another during the rollout should take about 135. That was not built.
+  a fence two, so setting up one group after another during the rollout should take about 135. [A later design](last-collars.md#set-ups-during-a-rollout) takes 149.
