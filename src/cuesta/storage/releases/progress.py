@@ -46,14 +46,11 @@ _SELECT_HERDS = """
 # A collar counts as fenced until it has confirmed a due version that has no fence.
 _JOIN_COLLARS = f"""
     unnest($1::text[], $2::text[], $3::text[]) AS listed (ranch_id, herd_id, herd_key), LATERAL (
-        SELECT ARRAY(
-            SELECT cohort_id FROM cohorts
-            WHERE ranch_id = listed.ranch_id AND herd_key = listed.herd_key AND NOT {IS_FENCE_DUE}
-        ) AS cohort_ids OFFSET 0
+        SELECT array_agg(cohort_id) AS cohort_ids, array_agg(versions[1]) AS due_versions FROM cohorts
+        WHERE ranch_id = listed.ranch_id AND herd_key = listed.herd_key AND NOT {IS_FENCE_DUE} OFFSET 0
     ) AS unfenced, LATERAL (
-        SELECT dev_eui, (cohort_id = ANY (cohort_ids) AND confirmed_version = (
-            SELECT versions[1] FROM cohorts WHERE cohort_id = c.cohort_id
-        )) IS NOT TRUE AS is_fenced
+        SELECT dev_eui,
+            (confirmed_version = due_versions[array_position(cohort_ids, cohort_id)]) IS NOT TRUE AS is_fenced
         FROM collars c WHERE ranch_id = listed.ranch_id AND herd_id = listed.herd_id AND retired_at IS NULL
         OFFSET 0
     ) AS collar
