@@ -9,6 +9,8 @@ from msgspec import structs
 from cuesta.protocol.v3.report import Format
 from cuesta.protocol.v3.report_codec import decode_report
 from cuesta.reconciler.groups.burst_layout import BurstLayout, SlotPlan
+from cuesta.reconciler.groups.coverage import GroupLinks
+from cuesta.reconciler.groups.sender import GroupSender
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.simulator.in_process import EPOCH
 from cuesta.simulator.world.messages import Webhook
@@ -80,6 +82,22 @@ def test_further_windows_leave_time_for_a_burst(rx1_delay_s, expected_count):
     layout = BurstLayout(DeliverySettings(rx1_delay_s=rx1_delay_s))
     assert layout.build_schedule(SlotPlan(7), 30).window_count == expected_count
     assert layout.get_max_member_count(SlotPlan(7)) >= 30
+
+
+def test_test_frames_use_only_the_windows_that_every_member_opens(monkeypatch):
+    monkeypatch.setattr(GroupLinks, "useful_window_count", 2)
+    herd = Herd()
+    reserve_frame = GroupSender._reserve_frame
+    monkeypatch.setattr(
+        GroupSender,
+        "_reserve_frame",
+        lambda sender, *arguments: reserve_frame(sender, *arguments) if sender._window_index >= 2 else None,
+    )
+    assert all(herd.advance(-5500).list_labels())
+    monkeypatch.setattr(GroupLinks, "useful_window_count", 4)
+    frames = record_frames(herd)
+    herd.advance(-4500)
+    assert not frames
 
 
 def test_member_of_a_compact_group_is_prompted_until_its_receipt_is_heard(monkeypatch):

@@ -17,6 +17,7 @@ from cuesta.protocol.v3.group_frames import TEST_FRAME_PAYLOAD
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.group_frames import GroupFrames
 from cuesta.reconciler.downlinks.machine import Downlink
+from cuesta.reconciler.groups.burst_layout import MIN_WINDOW_COUNT
 from cuesta.reconciler.groups.coverage import MIN_COVERED_SUCCESS, Coverage, GroupLinks
 from cuesta.reconciler.groups.demand import GroupDemand, Need
 from cuesta.reconciler.groups.frame_choice import choose_frame, predict_arrival, predict_gain_s
@@ -310,7 +311,8 @@ class GroupSender:
         return _SentFrame(downlink, tested)
 
     def _send_test_frame(self, window: GroupWindow, now: float) -> _SentFrame | None:
-        if not self._untested:
+        # A member that does not open a further window would count against the gateway's clock.
+        if not self._untested or self._window_index >= MIN_WINDOW_COUNT:
             return None
         gateway_ids = self._rank_gateways([collar for _, collar in self._untested], window, now)
         # The members may have missed a frame because the gateway's time is inexact.
