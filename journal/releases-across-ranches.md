@@ -45,6 +45,22 @@ A backup can hold a task that was pending, and has since been applied and undone
 reason, while dropping it in the middle of a fire would be worse. A release is applied if the restore came within an hour of it. An undo never is,
 because it fences animals. Both failures are listed, and can be repeated.
 
+## The whole fleet at once
+
+[The figures](../docs/performance.md#releases-across-ranches) show that saving is fast, and that applying and answering are not. With 101 ranches
+and 42,000 collars on two nodes, the request was saved in 0.2 s and answered in 1.6, which hid two costs:
+
+- The answer counts the fenced collars of all its herds, after its wait of 3 s. With 417,000 collars, that read took another 2.9 s. The count looked up a cohort for
+  each collar, and now compares with an array for each herd. That change is not measured at this size.
+- A read of the progress took 21 s with 7,000 ranches. The nodes were refusing webhooks in that phase, and in that state they also limit API reads, among which this
+  one has no priority. That is a guess, which no log was kept to confirm.
+
+An answer that returned once the request is saved, without counts, would take 1.1 s for 1,000 ranches. It waits so that, for the usual few ranches, it can say
+that all are applied.
+
+The model-based test with these releases failed for one of 60 seeds, through a defect that needs no release. A node wrote a contact after a restore
+had lost its collar. When the collar was registered again, that contact hid the unknown time before its first report.
+
 ## One large ranch
 
 A release read every collar's contact, to work out which fences it could hold. For a collar that has confirmed its only version, no contact
@@ -56,4 +72,4 @@ changes the answer, so `release_holdings.py` skips it. A differential test compa
 | 55,000 collars | 1.3 to 1.7 s | 1.14 to 1.29 s |
 
 Of the remainder, the update of the collars takes 0.4 s, Python 0.5, and loading the plans and writing the edits 0.2. The response has
-2.6 MB, and takes another 0.2 s.
+2.6 MB, and takes another 0.2 s. Through the API the release takes 1.4 s, so **the target of 1 s is missed**. No function dominates the profile.
