@@ -36,3 +36,21 @@ But in all three runs the p50 rose from 581 s to 660 s, and the downlinks per co
 | Those of idle and of pending collars | 879 | 2.26 |
 
 So the backend itself delivers worse when webhooks arrive up to a second late and in bunches. A real network server can do that. I did not trace why.
+
+## Results
+
+`cuesta simulate dawn --seed 802` by unicast, alternating with commit 014a94c4 on an otherwise idle machine of 32 cores. Each cell has three runs.
+
+| Code | Wall time, s | That of 014a94c4 | p50, s | p99, s |
+|---|---|---|---|---|
+| 014a94c4 | | | 580 to 582 | 2,807 to 2,833 |
+| Idle uplinks together, the lead of 600 s, 8 nodes and parallel checks | 91, 95, 104 | 119, 126, 143 | 579 to 582 | 2,800 to 2,811 |
+| Those, the shorter end, and the rejected delay of pending collars | 69, 70, 72 | 122, 123, 134 | **658 to 662** | 2,861 to 2,887 |
+
+The final code lies between those two rows, and was not timed. **So unicast misses the target**, at 0.57 to 0.75 times its former time. The read-back fell from 9 s to 4.
+
+What stands in the way: the run still takes about 1,100 CPU seconds, spread flatly over the simulator, the nodes, the store and the ingress. The webhooks of pending collars
+must go one at a time, and start and end take 20 s.
+
+The run with groups gains more, because three quarters of its uplinks are in the warm-up, where no collar is pending. It has only single runs on a machine that other work
+overloaded: 452 s before, and 264 s with the idle uplinks together and six nodes. With the kept deferral of uplinks, a fleet of 12,000 had a p99 of 6.9 minutes, where the full one had 6.8 before.

@@ -45,6 +45,17 @@ These are single accelerated runs of a `dawn` of 12,000 collars, on a cluster:
 | 900 s, fast | 4.1 | 6.8 | 11.1 | 2 |
 | 1,200 s, fast | 3.9 | 6.6 | 10.3 | 0 |
 
+From those I chose 900 s, which was too short. The run with three million collars showed it, and these runs of 18,000 confirmed it. They have uneven ranches, and
+all edits in the first 180 s:
+
+| Fast warm-up | p99, minutes | Last collar | Assignments that got a group fragment |
+|---|---|---|---|
+| 780 s | 10.2 | 17.4 | 90.1% |
+| 900 s | 7.6 | 13.1 | 96.7% |
+| 1,500 s | 6.7 | 10.5 | 99.7% |
+
+On several hosts, the networks return to their true limit over two minutes, so 900 s there is between the first two rows. The manual now has 1,500 s.
+
 A fast warm-up is harder than the long one in two ways. Its set-ups still count against the duty cycle during the rollout, and the nodes reload every ranch
 just before it.
 
@@ -56,3 +67,46 @@ One machine cannot hold three million simulated collars and their backend.
 2. How many cores and how much memory does the simulator need for each collar, and what is its lag?
 3. Does the backend carry the fast warm-up, with 10,000 first contacts and then 10,000 set-ups a second?
 4. Does a run outlast the loss of a machine of nodes, and of the primary's?
+
+## Three million collars
+
+One run of commit 53b5eff3 had the manual's command, with seed 901 and a warm-up of 900 s. To fit into half an hour, it had only the first three minutes of dawn's
+edits, which is 149,959 assignments, and `max_duration_s=600`. **It is no result for dawn.** The largest ranch had 8,984 collars.
+
+| Machines of 8 virtual cores | Services |
+|---|---|
+| 3 | The store |
+| 6 | 5 nodes each, 2 of them with API workers |
+| 10 | 6 simulator processes and 2 ingress processes each; one also had the coordinator |
+
+One Python loop took 3.2 to 7.4 ms on them, and their hosts withheld 9 to 15 of the 152 cores during the load.
+
+| Step | Seconds |
+|---|---|
+| Planning | 17 |
+| Registration | 120 |
+| Creating the cells | 22 |
+| Read-back, and fetching 536 MB of history | 60 |
+| Checking 27,294,478 events | 16 |
+| The report, which grows with the assignments | 12 |
+
+| From, s | Webhooks | Failed | Their p99, ms | Console p99, s | Lag p99, ms | Cores: simulator; nodes; API; ingress; store |
+|---|---|---|---|---|---|---|
+| -900: first reports | 3,008,181 | 0 | 110 | | 9 | 12.7; 8.7; 4.3; 2.2; 7.6 |
+| -600: groups form | 4,969,995 | 49,252 | 2,278 | | 33 | 20.2; 15.8; 3.5; 2.6; 6.1 |
+| -300: set-ups and reloads | 4,964,761 | 0 | 173 | | 12 | 20.9; 14.5; 2.6; 2.6; 4.3 |
+| 0: a machine of nodes is killed at 178 s | 3,617,601 | 769 | 152 | 46 | 13 | 18.1; 10.0; 2.8; 2.3; unknown |
+| 300: the primary is cut off at 298 s | 3,515,846 | 7,640 | 181 | 110 | 9 | 16.8; 10.1; 3.4; 2.2; 4.0 without the old primary |
+
+1. Everything outside the simulated time took four minutes.
+2. The simulator needs at most 7 cores and 21 GB for each million collars, so 1.3 to 1.5 ms for each webhook. Its busiest process used 0.42 cores for 50,000 collars.
+3. Barely. The primary was 75% to 98% busy through most of the first ten minutes. Saving some groups timed out, and 1% of the webhooks failed while they formed.
+   In one sample, a third of its running statements were the consoles' reads of changed collars, and a fifth the commits that wait for replication.
+4. Yes. Each fault lasted 60 s. Webhooks were normal 8 s after the kill, and 25 s after the cut, with two short relapses. No receipt failed in the first, and 8,149 in the second.
+   Consoles took up to 152 s to show a receipt.
+
+The p50 was 4.3 minutes and the p90 6.6. When the run was cut off, seven to ten minutes after the edits, 7,500 collars were unconfirmed. The checker reported those under P4, and nothing else.
+Only 89.6% of the assignments got a group fragment, and nearly all of the slowest had no group. The local runs above get the same share from too short a warm-up.
+
+An earlier run had 60,000 collars in one process on an overloaded machine, with all of dawn's edits in five minutes. Every collar confirmed without a violation, but the lag
+reached seconds. So a faster wave of edits than dawn's needs more processes.
