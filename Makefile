@@ -4,7 +4,7 @@ INSTALL := $(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/pyth
 # The cluster tests mostly wait, so a small machine also runs four at a time.
 TEST_PROCESS_COUNT ?= $(shell $(PYTHON) -c "import os; print(min(max(os.cpu_count(), 4), 8))")
 
-.PHONY: install demo lint test lock
+.PHONY: install demo lint test lock schema
 
 install: .venv/dev-installed
 
@@ -31,6 +31,10 @@ lint: install
 test: lint
 	$(BIN)/pytest --numprocesses $(TEST_PROCESS_COUNT) --dist loadfile --no-loadscope-reorder --ignore tests/reproductions
 	$(BIN)/pytest --numprocesses $$((2 * $(TEST_PROCESS_COUNT))) --dist worksteal tests/reproductions
+
+# Run after adding a migration.
+schema: install
+	UPDATE_SCHEMA=1 $(BIN)/pytest --quiet tests/storage/test_schema_file.py
 
 # Run after changing the dependencies in pyproject.toml. LOCK_FLAGS=--upgrade also raises the pinned versions.
 lock:
