@@ -24,6 +24,24 @@ CREATE FUNCTION build_name_entry(dev_eui text, animal_id text) RETURNS text
     LANGUAGE sql IMMUTABLE
     AS $$ SELECT lower(dev_eui COLLATE "C") || ':' || coalesce(build_ear_tag_key(animal_id), '') || ' ' $$;
 
+CREATE FUNCTION build_outline(bytea, integer) RETURNS polygon
+    LANGUAGE plpgsql IMMUTABLE STRICT
+    AS $_$
+DECLARE
+    bits varbit := ('x' || encode($1, 'hex'))::varbit;
+    origin integer := substring(bits, 9, 32)::bit(32)::integer;
+    coordinates integer[];
+BEGIN
+    FOR index IN 0 .. get_byte($1, 0) - 1 LOOP
+        coordinates := coordinates || ARRAY[
+            (substring(bits, 9 + 64 * index, 32)::bit(32)::integer - origin + 54000000) % 36000000
+                - 18000000 + origin + 36000000 * $2,
+            substring(bits, 41 + 64 * index, 32)::bit(32)::integer
+        ];
+    END LOOP;
+    RETURN array_to_string(coordinates, ',')::polygon;
+END $_$;
+
 CREATE FUNCTION build_retired_cohort_id(dev_eui text) RETURNS text
     LANGUAGE sql IMMUTABLE
     AS $$ SELECT 'retired ' || dev_eui $$;
@@ -191,6 +209,14 @@ CREATE FUNCTION grants_access(token tokens) RETURNS boolean
     LANGUAGE sql STABLE
     AS $$ SELECT get_token_status(token) IN ('active', 'invited', 'signed_out') $$;
 
+CREATE FUNCTION index_herd_fences() RETURNS trigger
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+    PERFORM update_herd_fences(NEW);
+    RETURN NULL;
+END $$;
+
 CREATE FUNCTION interrupt_stimuli() RETURNS trigger
     LANGUAGE plpgsql
     SET search_path TO 'cuesta_2', 'cuesta'
@@ -232,6 +258,48 @@ BEGIN
     RETURN NULL;
 END $$;
 
+CREATE TABLE herds (
+    ranch_id text NOT NULL COLLATE pg_catalog."C",
+    herd_id text NOT NULL COLLATE pg_catalog."C",
+    version integer DEFAULT 0 CONSTRAINT herds_edit_version_not_null NOT NULL,
+    herd_key text NOT NULL COLLATE pg_catalog."C",
+    moves json DEFAULT '[]'::json NOT NULL,
+    source_keys text[] DEFAULT '{}'::text[] NOT NULL,
+    last_change_id text COLLATE pg_catalog."C",
+    awaits_ready boolean DEFAULT false NOT NULL,
+    awaited_dev_eui text COLLATE pg_catalog."C",
+    awaited_state text,
+    changed_revision bigint DEFAULT 0 NOT NULL
+);
+
+CREATE FUNCTION update_herd_fences(herd herds) RETURNS void
+    LANGUAGE plpgsql
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET enable_seqscan TO 'off'
+    AS $$
+BEGIN
+    WITH moves AS (
+        SELECT *, first_value(starts_at) OVER plan AS first_at, lead(starts_at) OVER plan AS ends_at,
+            lead(fence_digest) OVER plan IS DISTINCT FROM fence_digest AS ends_fence
+        FROM json_to_recordset(herd.moves)
+            AS move (key integer, edit_id text COLLATE "C", starts_at float8, fence_digest text)
+        WINDOW plan AS (ORDER BY starts_at, key)
+    ), live AS (
+        SELECT edit_id, int8range(floor(fence_at)::bigint, floor(ends_at)::bigint) AS during FROM (
+            SELECT *, lag(ends_at, 1, first_at) OVER (ORDER BY starts_at, key) AS fence_at
+            FROM moves WHERE ends_fence
+        ) AS fences
+        WHERE fence_digest <> ''
+            AND coalesce(ends_at, 'Infinity') > (SELECT plan_time FROM ranches WHERE ranch_id = herd.ranch_id)
+    ), deleted AS (
+        DELETE FROM herd_fences WHERE herd_key = herd.herd_key AND (edit_id, during) NOT IN (TABLE live)
+    )
+    INSERT INTO herd_fences
+    SELECT herd.herd_key, edit_id, during, fence, build_outline(fence, 0)
+    FROM (TABLE live EXCEPT SELECT edit_id, during FROM herd_fences WHERE herd_key = herd.herd_key) AS new,
+        LATERAL (SELECT fence FROM edits WHERE edit_id = new.edit_id AND fence <> '' OFFSET 0) AS edit;
+END $$;
+
 CREATE TABLE access_log (
     entry_id text DEFAULT (to_char((clock_timestamp() AT TIME ZONE 'UTC'::text), 'YYYYMMDDHH24MISSUS-'::text) || "left"((gen_random_uuid())::text, 8)) NOT NULL COLLATE pg_catalog."C",
     ranch_id text COLLATE pg_catalog."C",
@@ -265,6 +333,18 @@ CREATE TABLE announced_risks (
     ranch_id text NOT NULL COLLATE pg_catalog."C",
     move_keys integer[] NOT NULL,
     dev_euis text[] NOT NULL
+);
+
+CREATE TABLE archived_stays (
+    ranch_id text NOT NULL COLLATE pg_catalog."C",
+    started_at double precision NOT NULL,
+    ended_at double precision NOT NULL,
+    herd_key text NOT NULL COLLATE pg_catalog."C",
+    animal_count integer NOT NULL,
+    fence bytea NOT NULL,
+    paddock_id text COLLATE pg_catalog."C",
+    paddock_name text,
+    is_transit boolean NOT NULL
 );
 
 CREATE TABLE changes (
@@ -345,6 +425,11 @@ CREATE TABLE collars (
 )
 WITH (fillfactor='40');
 
+CREATE TABLE contact_log (
+    transaction_id xid8 DEFAULT pg_current_xact_id() NOT NULL,
+    dev_euis bytea NOT NULL
+);
+
 CREATE TABLE contacts (
     dev_eui text NOT NULL COLLATE pg_catalog."C",
     seen_at double precision NOT NULL,
@@ -377,8 +462,6 @@ CREATE TABLE contacts (
     report_number bigint,
     is_authenticated boolean DEFAULT false NOT NULL,
     firmware_version integer,
-    cue_count integer,
-    pulse_count integer,
     is_pulse_limit_reached boolean,
     is_motionless boolean,
     public_key_id integer,
@@ -412,7 +495,8 @@ CREATE TABLE decided_requests (
 CREATE TABLE departures (
     ranch_id text NOT NULL COLLATE pg_catalog."C",
     dev_eui text NOT NULL COLLATE pg_catalog."C",
-    revision bigint NOT NULL
+    revision bigint NOT NULL,
+    has_positions boolean DEFAULT true NOT NULL
 );
 
 CREATE TABLE events (
@@ -524,6 +608,14 @@ CREATE TABLE forecasts (
     ranches json
 );
 
+CREATE TABLE former_paddocks (
+    ranch_id text NOT NULL COLLATE pg_catalog."C",
+    paddock_id text NOT NULL COLLATE pg_catalog."C",
+    name text NOT NULL,
+    geometry jsonb NOT NULL,
+    replaced_at double precision NOT NULL
+);
+
 CREATE TABLE gateway_links (
     ranch_id text NOT NULL COLLATE pg_catalog."C",
     gateway_id text NOT NULL COLLATE pg_catalog."C",
@@ -546,18 +638,12 @@ CREATE TABLE gateways (
 )
 WITH (fillfactor='50');
 
-CREATE TABLE herds (
-    ranch_id text NOT NULL COLLATE pg_catalog."C",
-    herd_id text NOT NULL COLLATE pg_catalog."C",
-    version integer DEFAULT 0 CONSTRAINT herds_edit_version_not_null NOT NULL,
+CREATE TABLE herd_fences (
     herd_key text NOT NULL COLLATE pg_catalog."C",
-    moves json DEFAULT '[]'::json NOT NULL,
-    source_keys text[] DEFAULT '{}'::text[] NOT NULL,
-    last_change_id text COLLATE pg_catalog."C",
-    awaits_ready boolean DEFAULT false NOT NULL,
-    awaited_dev_eui text COLLATE pg_catalog."C",
-    awaited_state text,
-    changed_revision bigint DEFAULT 0 NOT NULL
+    edit_id text NOT NULL COLLATE pg_catalog."C",
+    during int8range NOT NULL,
+    fence bytea NOT NULL,
+    outline polygon NOT NULL
 );
 
 CREATE TABLE idempotency_keys (
@@ -611,8 +697,7 @@ CREATE TABLE map_features (
     feature_id text NOT NULL COLLATE pg_catalog."C",
     name text NOT NULL,
     geometry jsonb NOT NULL,
-    area_ha double precision,
-    CONSTRAINT map_features_kind_check CHECK ((kind = ANY (ARRAY['paddock'::text, 'hazard'::text, 'water_point'::text])))
+    area_ha double precision
 );
 
 CREATE TABLE name_blocks (
@@ -728,6 +813,9 @@ CREATE TABLE ranches (
     queue_bound bigint,
     network_id text DEFAULT 'default'::text NOT NULL COLLATE pg_catalog."C",
     previous_network_id text COLLATE pg_catalog."C",
+    track_retention_days integer DEFAULT 30 NOT NULL,
+    tracks_expired_until double precision DEFAULT 0 NOT NULL,
+    grazing_since double precision,
     CONSTRAINT ranches_queue_limit_check CHECK ((queue_limit >= 0))
 );
 
@@ -777,9 +865,56 @@ CREATE TABLE refused_receipts (
     received_at double precision NOT NULL
 );
 
+CREATE TABLE release_herds (
+    release_id text NOT NULL COLLATE pg_catalog."C",
+    herd_key text NOT NULL COLLATE pg_catalog."C",
+    ranch_id text NOT NULL COLLATE pg_catalog."C",
+    herd_id text NOT NULL COLLATE pg_catalog."C",
+    reason text,
+    collar_count integer NOT NULL,
+    longitude double precision,
+    latitude double precision
+);
+
+CREATE TABLE release_tasks (
+    release_id text NOT NULL COLLATE pg_catalog."C",
+    ranch_id text NOT NULL COLLATE pg_catalog."C",
+    step integer NOT NULL,
+    scope text NOT NULL,
+    author text NOT NULL,
+    requested_at double precision NOT NULL,
+    ranch_revision bigint,
+    herd_keys text[] DEFAULT '{}'::text[] NOT NULL,
+    other_keys text[] DEFAULT '{}'::text[] NOT NULL,
+    conflicts jsonb DEFAULT '[]'::jsonb NOT NULL,
+    is_pending boolean DEFAULT true NOT NULL,
+    change_id text COLLATE pg_catalog."C",
+    error_code text,
+    error_message text,
+    CONSTRAINT release_tasks_scope_check CHECK ((scope = ANY (ARRAY['ranch'::text, 'area'::text, 'herds'::text, 'undo'::text])))
+);
+
+CREATE TABLE releases (
+    release_id text NOT NULL COLLATE pg_catalog."C",
+    name text NOT NULL,
+    author text NOT NULL,
+    created_at double precision NOT NULL,
+    request_digest bytea NOT NULL,
+    request_ids bytea[] NOT NULL,
+    last_step integer DEFAULT 0 NOT NULL,
+    area bytea,
+    hazards jsonb,
+    hazard_revision uuid DEFAULT gen_random_uuid() NOT NULL,
+    ended_at double precision,
+    ended_by text,
+    undone_at double precision,
+    undone_by text
+);
+
 CREATE TABLE restores (
     lost_since double precision NOT NULL,
-    version_floor integer NOT NULL
+    version_floor integer NOT NULL,
+    lost_until double precision DEFAULT date_part('epoch'::text, clock_timestamp()) NOT NULL
 );
 
 CREATE TABLE rollouts (
@@ -908,6 +1043,9 @@ ALTER TABLE ONLY installation
 ALTER TABLE ONLY lost_collars
     ADD CONSTRAINT lost_collars_pkey PRIMARY KEY (dev_eui);
 
+ALTER TABLE map_features
+    ADD CONSTRAINT map_features_kind_check CHECK ((kind = ANY (ARRAY['paddock'::text, 'hazard'::text, 'water_point'::text, 'boundary'::text]))) NOT VALID;
+
 ALTER TABLE ONLY map_features
     ADD CONSTRAINT map_features_pkey PRIMARY KEY (ranch_id, kind, feature_id);
 
@@ -953,6 +1091,15 @@ ALTER TABLE ONLY recording_watermarks
 ALTER TABLE ONLY refused_receipts
     ADD CONSTRAINT refused_receipts_pkey PRIMARY KEY (dev_eui);
 
+ALTER TABLE ONLY release_herds
+    ADD CONSTRAINT release_herds_pkey PRIMARY KEY (release_id, herd_key);
+
+ALTER TABLE ONLY release_tasks
+    ADD CONSTRAINT release_tasks_pkey PRIMARY KEY (release_id, ranch_id, step);
+
+ALTER TABLE ONLY releases
+    ADD CONSTRAINT releases_pkey PRIMARY KEY (release_id);
+
 ALTER TABLE ONLY rollouts
     ADD CONSTRAINT rollouts_edit_id_key UNIQUE (edit_id);
 
@@ -990,6 +1137,8 @@ CREATE UNIQUE INDEX applied_keys ON decided_requests USING btree (key_id) WHERE 
 
 CREATE INDEX applied_requests ON decided_requests USING btree (ranch_id, received_at) WHERE (ranch_id IS NOT NULL);
 
+CREATE INDEX archived_stays_ranch_id_idx ON archived_stays USING btree (ranch_id);
+
 CREATE INDEX changes_by_revision ON changes USING btree (ranch_id, revision);
 
 CREATE INDEX cohorts_by_herd ON cohorts USING btree (ranch_id, herd_key);
@@ -1002,6 +1151,8 @@ CREATE INDEX collars_by_key ON collars USING hash (key) WHERE (key IS NOT NULL);
 
 CREATE INDEX collars_by_ranch ON collars USING btree (ranch_id, dev_eui);
 
+CREATE INDEX contact_log_transaction_id_idx ON contact_log USING btree (transaction_id);
+
 CREATE INDEX contacts_capabilities_idx ON contacts USING btree (capabilities);
 
 CREATE INDEX containment_reports_by_number ON containment_reports USING btree (dev_eui, report_number) WHERE (report_number IS NOT NULL);
@@ -1009,6 +1160,8 @@ CREATE INDEX containment_reports_by_number ON containment_reports USING btree (d
 CREATE INDEX containment_reports_by_time ON containment_reports USING btree (dev_eui, reported_at);
 
 CREATE INDEX copied_edits ON edits USING btree (ranch_id) WHERE is_copy;
+
+CREATE INDEX departures_with_positions ON departures USING btree (ranch_id) WHERE has_positions;
 
 CREATE INDEX edits_by_herd ON edits USING btree (herd_key, version);
 
@@ -1032,9 +1185,17 @@ CREATE INDEX events_to_number ON events USING btree (ranch_id, sequence) WHERE (
 
 CREATE INDEX first_contacts_ranch_id_revision_idx ON first_contacts USING btree (ranch_id, revision);
 
+CREATE INDEX former_paddocks_ranch_id_idx ON former_paddocks USING btree (ranch_id);
+
 CREATE INDEX gateway_links_by_gateway ON gateway_links USING btree (gateway_id);
 
+CREATE INDEX herd_fences_by_herd ON herd_fences USING btree (herd_key);
+
+CREATE INDEX herd_fences_by_outline ON herd_fences USING gist (outline, during);
+
 CREATE INDEX incidents_by_collar ON incidents USING btree (dev_eui, ended_at);
+
+CREATE INDEX pending_release_tasks ON release_tasks USING btree (ranch_id) WHERE is_pending;
 
 CREATE INDEX periods_by_animal ON periods USING btree (animal_key);
 
@@ -1051,6 +1212,8 @@ CREATE INDEX receipts_by_version ON receipts USING btree (ranch_id, version);
 CREATE INDEX recent_positions_ranch_id_hour_idx ON recent_positions USING btree (ranch_id, hour);
 
 CREATE INDEX recording_watermarks_epoch_id_idx ON recording_watermarks USING btree (epoch_id);
+
+CREATE INDEX releases_with_hazards ON releases USING btree (release_id) WHERE (hazards IS NOT NULL);
 
 CREATE INDEX status_log_transaction_id_idx ON status_log USING btree (transaction_id);
 
@@ -1076,15 +1239,17 @@ CREATE TRIGGER add_name AFTER UPDATE OF animal_id ON collars FOR EACH ROW WHEN (
 
 CREATE TRIGGER add_names AFTER INSERT ON collars REFERENCING NEW TABLE AS added FOR EACH STATEMENT WHEN ((current_setting('cuesta.is_copying_backup'::text, true) IS DISTINCT FROM 'on'::text)) EXECUTE FUNCTION add_collar_names();
 
+CREATE TRIGGER index_fences AFTER UPDATE OF moves ON herds FOR EACH ROW WHEN (((new.moves)::text <> (old.moves)::text)) EXECUTE FUNCTION index_herd_fences();
+
+CREATE TRIGGER index_first_fences AFTER INSERT ON herds FOR EACH ROW WHEN ((((new.moves)::text <> '[]'::text) AND (current_setting('cuesta.is_copying_backup'::text, true) IS DISTINCT FROM 'on'::text))) EXECUTE FUNCTION index_herd_fences();
+
 CREATE TRIGGER interrupt_stimuli AFTER UPDATE OF is_authenticated ON contacts FOR EACH ROW WHEN ((old.is_authenticated AND (NOT new.is_authenticated))) EXECUTE FUNCTION interrupt_stimuli();
 
 CREATE TRIGGER log_first_status AFTER INSERT ON contacts FOR EACH ROW WHEN ((current_setting('cuesta.is_copying_backup'::text, true) IS DISTINCT FROM 'on'::text)) EXECUTE FUNCTION log_contact_status();
 
-CREATE TRIGGER log_status AFTER UPDATE OF confirmed_version, stored_version, lost_version, rejection, rejected_after, has_wrong_clock ON collars FOR EACH ROW WHEN ((new.revision = old.revision)) EXECUTE FUNCTION log_collar_status();
+CREATE TRIGGER log_status AFTER UPDATE ON collars FOR EACH ROW WHEN (((new.revision = old.revision) AND (new.packed_version = old.packed_version) AND (NOT (old.xmin = (pg_current_xact_id())::xid)) AND (current_setting('cuesta.suspends_status_log'::text, true) IS DISTINCT FROM 'on'::text))) EXECUTE FUNCTION log_collar_status();
 
-CREATE TRIGGER log_status AFTER UPDATE OF containment, reported_containment, reported_version, reported_stored_version, condition, handover, has_valid_time ON contacts FOR EACH ROW WHEN (((new.seen_at > (old.seen_at + (1800)::double precision)) OR (((((((new.containment IS DISTINCT FROM old.containment) OR (new.reported_containment IS DISTINCT FROM old.reported_containment)) OR (new.reported_version IS DISTINCT FROM old.reported_version)) OR (new.reported_stored_version IS DISTINCT FROM old.reported_stored_version)) OR (new.condition IS DISTINCT FROM old.condition)) OR (new.handover IS DISTINCT FROM old.handover)) OR ((new.has_valid_time IS FALSE) IS DISTINCT FROM (old.has_valid_time IS FALSE))))) EXECUTE FUNCTION log_contact_status();
-
-CREATE TRIGGER log_welfare_status AFTER UPDATE OF was_pulse_limit_reached, was_motionless ON contacts FOR EACH ROW EXECUTE FUNCTION log_contact_status();
+CREATE TRIGGER log_status AFTER UPDATE ON contacts FOR EACH ROW WHEN (((current_setting('cuesta.suspends_status_log'::text, true) IS DISTINCT FROM 'on'::text) AND (NOT (old.xmin = (pg_current_xact_id())::xid)))) EXECUTE FUNCTION log_contact_status();
 
 ALTER TABLE ONLY announced_risks
     ADD CONSTRAINT announced_risks_change_id_fkey FOREIGN KEY (change_id) REFERENCES changes(change_id) ON DELETE CASCADE;
@@ -1101,9 +1266,6 @@ ALTER TABLE ONLY collar_groups
 ALTER TABLE ONLY departures
     ADD CONSTRAINT departures_ranch_id_fkey FOREIGN KEY (ranch_id) REFERENCES ranches(ranch_id);
 
-ALTER TABLE ONLY destinations
-    ADD CONSTRAINT destinations_ranch_id_fkey FOREIGN KEY (ranch_id) REFERENCES ranches(ranch_id);
-
 ALTER TABLE ONLY edits
     ADD CONSTRAINT edits_ranch_id_fkey FOREIGN KEY (ranch_id) REFERENCES ranches(ranch_id);
 
@@ -1118,6 +1280,9 @@ ALTER TABLE ONLY gateway_links
 
 ALTER TABLE ONLY gateway_links
     ADD CONSTRAINT gateway_links_ranch_id_fkey FOREIGN KEY (ranch_id) REFERENCES ranches(ranch_id) ON DELETE CASCADE;
+
+ALTER TABLE ONLY herd_fences
+    ADD CONSTRAINT herd_fences_herd_key_fkey FOREIGN KEY (herd_key) REFERENCES herds(herd_key) ON DELETE CASCADE;
 
 ALTER TABLE ONLY herds
     ADD CONSTRAINT herds_ranch_id_fkey FOREIGN KEY (ranch_id) REFERENCES ranches(ranch_id);
@@ -1139,6 +1304,12 @@ ALTER TABLE ONLY ranches
 
 ALTER TABLE ONLY recipients
     ADD CONSTRAINT recipients_ranch_id_destination_id_fkey FOREIGN KEY (ranch_id, destination_id) REFERENCES destinations(ranch_id, destination_id);
+
+ALTER TABLE ONLY release_herds
+    ADD CONSTRAINT release_herds_release_id_fkey FOREIGN KEY (release_id) REFERENCES releases(release_id) ON DELETE CASCADE;
+
+ALTER TABLE ONLY release_tasks
+    ADD CONSTRAINT release_tasks_release_id_fkey FOREIGN KEY (release_id) REFERENCES releases(release_id) ON DELETE CASCADE;
 
 ALTER TABLE ONLY rollouts
     ADD CONSTRAINT rollouts_edit_id_fkey FOREIGN KEY (edit_id) REFERENCES edits(edit_id) ON DELETE CASCADE;

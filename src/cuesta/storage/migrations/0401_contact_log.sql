@@ -12,7 +12,9 @@ CREATE OR REPLACE TRIGGER log_status AFTER UPDATE ON contacts FOR EACH ROW WHEN 
 ) EXECUTE FUNCTION log_contact_status();
 
 -- A change that raises the collar's revision also raises its ranch's. Packing receipts changes no status.
+-- A row that this transaction has already written has a new revision, or an entry.
 CREATE OR REPLACE TRIGGER log_status AFTER UPDATE ON collars FOR EACH ROW WHEN (
     NEW.revision = OLD.revision AND NEW.packed_version = OLD.packed_version
+    AND NOT OLD.xmin = pg_current_xact_id()::xid
     AND current_setting('cuesta.suspends_status_log', true) IS DISTINCT FROM 'on'
 ) EXECUTE FUNCTION log_collar_status();
