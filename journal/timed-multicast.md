@@ -119,3 +119,19 @@ of 40 minutes, at load averages of 6 to 39 on 32 cores. The runs with groups had
 
 Why group frames did not serve the fourth herd is **not known**. An unread log can leave assumed airtime in the gateway's account, but the account was not inspected, and the herd
 was already on unicast before that read failed. The same herd was also the last behind The Things Stack. Repeat the run with a timeout of an hour, and read the accounts after the restart.
+
+### Repeated with time to finish
+
+New builds of both servers, ChirpStack with SQLite and optimization level 1, and no timeout. The load average was 25 to 110 on 32 cores. Each run confirmed all 400
+assignments without a violation, through a redraw and a killed node.
+
+| Server | Commit; seed | `gateway_frame_log_read_batch_size` | Served by group frames | Downlinks per confirmation | p50 / p99 / maximum, s |
+|---|---|---|---|---|---|
+| ChirpStack | 014a94c4; 1 | 1,000, as the manual says | 275 | 0.26 | 217 / 372 / 640 |
+| ChirpStack | 014a94c4; 1 | 10, the default | 325 | 0.32 | 220 / 372 / 399 |
+| ChirpStack | ca724c2d; 2 | 1,000 | 299 | 0.21 | 228 / 367 / 594 |
+| The Things Stack | ca724c2d; 2 | | 294 | 0.13 | 255 / 491 / 652 |
+
+Only the server with the default batch had the failed read of a gateway's log, so that was a missing setting. `network-server check` did not look for it: it passed while a log was
+short, and then advised a longer one. It now times its read. The guess that the unread log had sent the fourth herd to unicast is not supported, because the second row has that failure and the most
+group deliveries. That herd's delay did not recur, and its cause stays unknown.
