@@ -99,8 +99,27 @@ That explains the few enqueues and receipts of the [earlier runs](transport-cost
 | ChirpStack | 397; 421 | 661; 730 | 3,413 | 1,554 | 4,300 |
 
 So ChirpStack costs **1.28 to 1.33 times** as much, against a target of 1.25. That is one run at a load average of 100, in which each variant refused up to 10% of its uplinks.
-The counter reads and their charges are about a quarter of such a node. It was not run again at a million collars.
+The counter reads and their charges are about a quarter of such a node.
 
 ## A million collars
 
-`cuesta bench --collars 1000000 --nodes 10 --cores 16 --rate 15000 --rate 15000 --duration 20 --warm-up --json` compares this release with 0.4.2.
+`cuesta bench --collars 1000000 --nodes 10 --cores 16 --rate 15000 --rate 15000 --duration 20 --warm-up --json` ran on an otherwise idle machine with 32 AMD EPYC cores and Python 3.11.7.
+"New" is aa29083e, with all other work of this release, such as the store's. Each release used its own load generator. The rows are in the order of the runs, and a cell has the first phase, then the second.
+CPU times are in µs per answered uplink. "Withheld" is the CPU time that the host withheld in the whole run.
+
+| Run | Ingress | Nodes | API | Store | All | Uplinks refused | Enqueue p50, ms | Enqueue p99, ms | Edit p99, ms | Withheld, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 0.4.2 | 158; 170 | 547; 565 | 40; 41 | 209; 196 | 957; 974 | 342; 9,416 | 40; 63 | 173; 261 | 479; 545 | 88 |
+| New | 114; 111 | 330; 304 | 39; 35 | 190; 163 | 676; 615 | 0; 0 | 25; 24 | 105; 40 | 234; 177 | 3 |
+| 0.4.2 | 161; 153 | 567; 557 | 42; 38 | 196; 199 | 968; 949 | 2,503; 1,346 | 42; 41 | 229; 197 | 511; 500 | 22 |
+| New | 107; 106 | 307; 297 | 36; 36 | 167; 161 | 619; 602 | 0; 0 | 24; 24 | 73; 38 | 346; 169 | 1 |
+| 0.4.2 | 153; 147 | 540; 534 | 39; 36 | 185; 204 | 920; 924 | 578; 0 | 33; 33 | 162; 79 | 420; 420 | 3 |
+| New | 108; 105 | 304; 296 | 37; 34 | 164; 154 | 616; 592 | 0; 0 | 24; 25 | 85; 39 | 261; 177 | 8, with the next |
+| New, ChirpStack | 119; 117 | 511; 490 | 36; 43 | 164; 230 | 833; 882 | 0; 0 | 54; 34 | 354; 90 | 723; 411 | |
+
+No run refused a receipt or an edit, or had a wrong final state. On The Things Stack, both releases had about 27,000 enqueues and 12,200 receipts in the second phase.
+
+- **The total is 0.63 times that of 0.4.2, against a target of 0.35.** The nodes' ratio is 0.53, the ingress's 0.69 and the store's 0.81. The last pair, with the least withheld time, has 0.64.
+- The nodes fell from 431 µs to 297, which is more than the changes above add up to. The earlier figure is from other machines, and fewer reloads and emptier cores probably help too. Those shares were not separated.
+- **ChirpStack costs 1.47 times as much**, although it had only 15,400 enqueues and 7,900 receipts. Ten nodes now carry the rate.
+- A collar takes 4,450 bytes in its nodes, against 4,140 in 0.4.2.
