@@ -99,3 +99,42 @@ One group has only about 30 members left, whose reports spread over the cycle. S
 
 The further frames first made these workloads slower. The price on a gateway's last two slots restored them: on four seeds, 476 late collars became 372, and 235 once dead gateways
 were recognized, against 329 before this work. Four other seeds are 2% slower than before. Three or four slots, and twice the weight of unicast's waiting, changed nothing.
+
+## Seeds that were not used for tuning
+
+These are the 27 generated workloads of [the earlier comparison](sharing-a-full-gateway.md#seeds-that-were-not-used-for-tuning), in process. The dead gateways may differ from those runs.
+
+| Kind | 0.4.2 | Before | Now |
+|---|---|---|---|
+| Missing GPS | 6.2, 30.0 | 6.2, 6.4 | 6.9, 6.5 |
+| Crowded gateways | 137, 93 | 10.0, 6.8 | 9.8, 6.9 |
+| Regrouped herds | 8.6, 5.8 | 6.9, 6.5 | 6.6, 9.6 |
+| Collars without groups | 14.8, 13.7 | **14.5, 13.4** | **17.8, 11.3** |
+| Unreliable server | 8.7, 7.8 | **10.4**, 9.5 | 7.8, 8.1 |
+| Busy consumer | 5.8, 7.9 | 6.2, 6.3 | 6.7, 6.7 |
+| Weak links | 20.5, 29.8 | **15.5, 11.2** | 8.6, 8.6 |
+| Uneven ranches | 8.5, 49.6 | 6.6, 7.2 | 6.2, 6.8 |
+| Release with two dead gateways | 12.8, 12.2 | **11.3, 11.6** | **13.5, 13.1** |
+| Nine mixtures | 6.8 to 58 | 6.6 to **45** | 6.4 to **24** |
+| Geometric mean; that for whole herds | 16.3; 28.0 | 10.2; 17.3 | 9.5; 17.3 |
+
+Weak links gained, the two releases lost, and whole herds gained nothing on average. [Performance](../docs/performance.md#signed-groups) has the runs on a cluster.
+
+The first of those, `field` with seed 911, had a p99 of 8.5, because one ranch had left its groups after half an hour. A test frame that found no slot in the first two windows
+used a third, which most members did not open, and so counted as missed. Tests now use only the first two. The run then took 6.8, but one run does not prove that this was that ranch's cause.
+
+`cuesta forecast` runs the same scheduler. For five ranches of a small `dawn` with seed 921, in process, it predicted a p99 of 5.6 to 7.0 minutes, each within 21% of the result.
+For one cell of `storm` it did not finish within 150 s on a busy machine, either before or after this work. The estimates of releases had seemed poor, at 59% to 65% within 25%. The report
+had compared the estimate for a whole release with each of its herds. For whole releases, that share is 100% with 6,000 collars.
+
+## What stands in the way
+
+- **The p99 of `storm`.** 99% of the collars enforce their fence within 8.1 to 9.2 minutes, and the rest of the time is the receipt. A member whose first burst is late, and whose first two receipts
+  collide, is prompted only after 10 minutes. Every earlier prompt made the result worse.
+- **The last collar of `storm`.** In the traced runs it had no group. Outside the bursts, the weakest collars are heard in a tenth of their reports, and joining takes two of those. One such collar took
+  from 42 to 239 minutes in variants of one run. With shared keys, short reports had the capabilities, and bursts used the same slots as other collars.
+- **Attacked herds.** A thief jams its group, so a herd is as slow as unicast when the group is most of it, and two runs of one herd differ by many minutes. The two runs of seed 913 with thieves
+  each had two or three later herds. One took 35 minutes in the first run, and under 13 in process. Members that a thief only jams see no failed message, and do not disperse.
+- **Collars that cannot join a group** get one try in each cycle, through the gateway that the server chooses. Three misses are 15 minutes. The lower bound lets a scheduler choose the gateway.
+- **Energy without GPS** behind The Things Stack stays at 1.6 times unicast's. [No narrower window](gateways-without-gps.md#options) kept the p99 under 10 minutes.
+- **A warm-up of 30 minutes** leaves 6% to 17% of the collars to unicast. In process, three seeds went from 7.2 to 9.4 minutes before this work to 8.6 to 11.6 after it. The cause was not found.

@@ -16,6 +16,8 @@ It does not jam RX1 and RX2. A jammer needs no stolen key, and no protocol helps
 
 ## Results
 
+[Later work](last-collars.md#stolen-collars) made attacked members disperse, and compared each herd on a cluster.
+
 `dawn` with 50 stolen collars, seed 211, `warmup_s = 7200`, in process at commit 746427b4. Only the 38 cells with a thief were run. Every enforced
 version and geometry was compared with the edits. Latencies are p50 / p99 / last, in minutes.
 
