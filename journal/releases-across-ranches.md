@@ -29,6 +29,8 @@ selected again under its lock.
   of the herds that it did not select.
 - The first version compared the area only with due fences, and with those that lagging collars hold. A test with two overlapping releases failed: the second
   did not select a herd that the first had freed, so undoing the first fenced it in the second fire. Suspended fences now count.
+- The fence that a collar holds was looked up by its version in its present ranch. A larger search of the model found that a transferred collar's
+  version belongs to its former ranch, so a herd was selected for another herd's fence.
 - Last positions are found by one pass over `contacts` with a bounding box. An index on positions would end the heap-only update of every
   contact, all year, for a request that is made a few times.
 - A herd without a recent position could be released to be safe. But a dead gateway 100 km from the fire would then put cattle on a road.

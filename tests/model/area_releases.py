@@ -33,7 +33,9 @@ def _touches(area, geometry):
 
 
 def _list_herd_ids(herds, ranch):
-    return {each["herd_id"] for each in herds if each["ranch_id"] == ranch.id}
+    """A deleted herd is omitted, because a new herd can have its id."""
+    present_herds = [each for each in herds if each.get("state") != "deleted"]
+    return {each["herd_id"] for each in present_herds if each["ranch_id"] == ranch.id}
 
 
 class AreaReleases:

@@ -31,10 +31,17 @@ _SELECT_HERDS = f"""
         WHERE c.ranch_id = h.ranch_id AND c.herd_key = h.herd_key ORDER BY index
     ) AS steps, CASE WHEN awaits_ready THEN ARRAY(
         SELECT (
-            SELECT fence FROM versions JOIN edits USING (edit_id)
-            WHERE versions.ranch_id = h.ranch_id AND versions.version = held.confirmed_version LIMIT 1
+            SELECT fence FROM edits WHERE edit_id = CASE WHEN transferred_dev_eui IS NULL
+                THEN (
+                    SELECT edit_id FROM versions
+                    WHERE ranch_id = h.ranch_id AND version = held.confirmed_version LIMIT 1
+                )  -- A transferred collar can hold a version of its former ranch.
+                ELSE (SELECT edit_id FROM find_assignment(transferred_dev_eui, confirmed_version) LIMIT 1)
+            END
         ) FROM (
-            SELECT DISTINCT confirmed_version FROM collars
+            SELECT DISTINCT confirmed_version,
+                CASE WHEN dev_eui IN (SELECT dev_eui FROM departures) THEN dev_eui END AS transferred_dev_eui
+            FROM collars
             WHERE ranch_id = h.ranch_id AND herd_id = h.herd_id AND retired_at IS NULL
         ) AS held WHERE confirmed_version > 0
     ) END || CASE WHEN strpos(moves::text, '"release_id"') > 0 THEN ARRAY(
