@@ -83,6 +83,8 @@ class VirtualDatabase:
         settings = {name: value for name, value in server_settings.items() if not name.endswith("_timeout")}
         settings["search_path"] += ", virtual, pg_catalog"
         settings["plan_cache_mode"] = "force_generic_plan"  # Planning took most of the server's time.
+        # A terminated connection's process would otherwise keep its locks while it waits for another.
+        settings["client_connection_check_interval"] = "50"
         connection = await self._virtual_time.serialize_calls(_connect)(
             url, connection_class=_Connection, server_settings=settings, **keywords
         )
