@@ -16,7 +16,7 @@ from tests.promise_check.checker.evaluation import evaluate_rules
 from tests.promise_check.checker.history import IncompleteHistoryError
 from tests.promise_check.records import read_records
 
-FAULT_KINDS = ("backend", "database", "machine", "overlap", "restart", "ingress", "link", "clock")
+FAULT_KINDS = ("backend", "database", "machine", "overlap", "restart", "ingress", "link", "release", "clock")
 
 
 def parse_arguments(arguments):

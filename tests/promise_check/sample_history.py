@@ -1,13 +1,16 @@
 """A small history without a violation, to which every rule applies.
 
 One collar gets a fence, is split into a new herd, escapes and returns. An edit gets 429, and the ranch is
-released. Each record has a label, by which a test can change it.
+released. In other ranches, the staff release an area twice, and a collar is transferred and stolen.
+Each record has a label, by which a test can change it.
 """
 
 import json
 from datetime import UTC, datetime
 
 DEV_EUI = "02C0000000000001"
+TRADED_DEV_EUI = "02C0000000000003"
+POSITION = {"longitude": 0.0001, "latitude": 0.0002}
 RINGS = [[[0, 0], [100, 0], [0, 100]]]
 GEOMETRY = {"type": "Polygon", "coordinates": [[[0, 0], [0.001, 0], [0, 0.001], [0, 0]]]}
 
@@ -34,6 +37,7 @@ def build_attempt(time, key, status, code=None):
 
 def build_report(label, time, version, containment, escape_count):
     fields = {"dev_eui": DEV_EUI, "containment": containment, "receipts": [["confirmed", version]]}
+    fields |= {"position": [10, 20], "has_position": True, "stimuli": [time, 1], "has_stimuli": True}
     return {
         f"{label} report": build_record("report", time, report_id=label, escape_count=escape_count, **fields),
         f"{label} webhook": build_record("webhook", time + 0.2, report_id=label, status=204),
@@ -43,6 +47,7 @@ def build_report(label, time, version, containment, escape_count):
 def build_collar(version, containment):
     versions = dict.fromkeys(("desired_version", "due_version", "confirmed_version"), version)
     status = {"stored_version": 0, "status": "synced", "has_due_fence": True, "flags": []}
+    status |= {"position": POSITION, "position_at": format_time(40), "is_pulse_limit_reached": False}
     return {"dev_eui": DEV_EUI, "herd_id": "calves", "containment": containment, **versions, **status}
 
 
@@ -65,6 +70,78 @@ def build_proof_edit(version, rings, start, end):
             {"dev_eui": DEV_EUI, "version": version, "receipts": [{"kind": "confirmed"}], **times}
         ],
     }
+
+
+def build_track(time, dev_eui, point_times, **fields):
+    items = [{"time": format_time(each), "position": POSITION} for each in point_times]
+    return build_record("track", time, dev_eui=dev_eui, is_final=True, items=items, **fields)
+
+
+def build_stimuli(dev_eui, cue_count, pulse_count, counted_until):
+    total = {"cue_count": cue_count, "pulse_count": pulse_count, "unknown_s": 10}
+    total["is_reported"] = cue_count is not None
+    items = [total | {"counted_until": format_time(counted_until)}]
+    return build_record("stimuli", 93, dev_eui=dev_eui, is_final=True, total=total, items=items)
+
+
+def build_animal_records():
+    """The track lacks the report of time 50, which a node had taken 5 s before it was killed."""
+    grazing_record = {"paddock_id": "paddock", "animal_count": 1}
+    grazing_record |= {"started_at": format_time(10), "ended_at": format_time(70)}
+    paddock = {"paddock_id": "paddock", "geometry": GEOMETRY}
+    return {
+        "kill": build_record("service_fault", 55, action="kill", target="backend"),
+        "recovery": build_record("fault_end", 58),
+        "track": build_track(93, DEV_EUI, (20, 40, 80)),
+        "stimuli": build_stimuli(DEV_EUI, 80, 1, 80),
+        "unreported stimuli": build_stimuli("02C0000000000002", None, None, None),
+        "grazing": build_record("grazing", 93, items=[grazing_record], paddocks=[paddock]),
+    }
+
+
+def build_trade_records():
+    target = {"target": {"dev_eui": TRADED_DEV_EUI}}
+    collar = {"dev_eui": TRADED_DEV_EUI}
+    records = {
+        "transfer": build_operation("transfer", 20, None) | target,
+        "theft": build_operation("theft", 30, None) | target,
+        "edit after theft": build_operation("trader_edit", 35, None, 2),
+        "stolen activation": build_record("enforcement", 36, version=1, rings=RINGS, **collar),
+        "transferred track": build_track(93, TRADED_DEV_EUI, ()),
+        "trader final": build_record(
+            "trader_final",
+            93,
+            stolen_collars=[collar | {"stolen_at": format_time(30)}],
+            events=[collar | {"occurred_at": format_time(25)}],
+        ),
+    }
+    return {label: record | {"ranch_id": "trader"} for label, record in records.items()}
+
+
+def build_area_release(release_id, state):
+    herds = [{"ranch_id": "area", "herd_id": "cows", "state": state}]
+    return {"id": release_id, "herds": herds, "pending_ranch_ids": [], "failed_ranches": []}
+
+
+def build_area_records():
+    """The herd is released, fenced again before the undo, and released again."""
+    area = {"geometry": {"coordinates": [GEOMETRY["coordinates"]]}, "ranch_ids": [], "herds": []}
+    edit, herd = {"herd_id": "cows", "geometry": GEOMETRY}, build_herd("cows") | {"ranch_id": "area"}
+    first, second = build_area_release("first", "fenced_again"), build_area_release("second", "released")
+    records = {
+        "area herd": build_record("area_herd", 1, herd_id="cows", dev_eui="02C0000000000004"),
+        "area edit": build_operation("area_edit", 10, edit),
+        "area release": build_operation("area_release", 20, area) | {"key": "first", "response": first},
+        "area attempt": build_attempt(21, "first", 201),
+        "second area edit": build_operation("area_edit", 30, edit),
+        "area undo": build_operation("area_undo", 40, None) | {"response": first},
+        "area read": build_record("area_read", 45, release=first, herds=[herd | {"is_released": False}]),
+        "second area release": build_operation("area_release", 50, area) | {"response": second},
+        "area removal": build_record("enforcement", 55, dev_eui="02C0000000000004", version=3, rings=[]),
+        "area final": build_record("area_final", 90, release_ids=["second", "first"]),
+        "area events": build_record("area_events", 90, items=[{"type": "ranch_released"}] * 2),
+    }
+    return {label: record | {"ranch_id": "area"} for label, record in records.items()}
 
 
 def build_sample_history():
@@ -128,6 +205,9 @@ def build_sample_history():
         "stored edit": build_record("stored_edit", 91, key="edit", edit={"version": 1, "geometry": GEOMETRY}),
         "proof": build_record("proof", 92, dev_eui=DEV_EUI, statement=statement),
         "notification": build_record("notification", 93, sequence=1),
+        **build_animal_records(),
+        **build_trade_records(),
+        **build_area_records(),
         "end": build_record("end", 94),
     }
     return json.loads(json.dumps(records))

@@ -11,7 +11,7 @@ import pytest
 
 from tests.promise_check.__main__ import run_command
 from tests.promise_check.checker.evaluation import evaluate_rules
-from tests.promise_check.sample_history import RINGS, build_sample_history, format_time
+from tests.promise_check.sample_history import POSITION, RINGS, build_sample_history, format_time
 
 FIRST_ASSIGNMENT = ("proof", "statement", "edits", 0, "assignments", 0)
 # For each rule, the path of a value in the sample history, and its replacement.
@@ -58,6 +58,28 @@ PLANTED_VIOLATIONS = {
     "check_proof_due_fences": ((*FIRST_ASSIGNMENT, "due_until"), format_time(30)),
     "check_proof_escapes": (("proof", "statement", "incidents"), []),
     "check_proof_returns": (("proof", "statement", "incidents", 0, "ended_at"), None),
+    "check_shown_positions": (("return read", "items", 0, "position", "latitude"), 0.0003),
+    "check_shown_pulse_limits": (("return read", "items", 0, "is_pulse_limit_reached"), True),
+    "check_release_selections": (("area release", "response", "herds"), []),
+    "check_release_progress": (("area read", "release", "pending_ranch_ids"), ["area"]),
+    "check_released_herds": (("area read", "herds", 0, "current_edit"), None),
+    "check_release_repetitions": (("area attempt", "change_id"), "second"),
+    "check_release_list": (("area final", "release_ids"), ["second"]),
+    "check_area_release_events": (("area events", "items"), [{"type": "ranch_released"}] * 3),
+    "check_released_collars": (("area removal", "rings"), RINGS),
+    "check_stimulus_totals": (("stimuli", "total", "cue_count"), 50),
+    "check_final_stimuli": (("stimuli", "total", "pulse_count"), 0),
+    "check_unreported_stimuli": (("unreported stimuli", "total", "pulse_count"), 0),
+    "check_track_positions": (("track", "items", 1, "time"), format_time(20)),
+    "check_track_losses": (("kill", "action"), "pause"),
+    "check_transferred_tracks": (
+        ("transferred track", "items"),
+        [{"time": format_time(15), "position": POSITION}],
+    ),
+    "check_grazing_records": (("grazing", "items", 0, "ended_at"), None),
+    "check_stolen_lists": (("trader final", "stolen_collars"), []),
+    "check_stolen_events": (("trader final", "events", 0, "occurred_at"), format_time(35)),
+    "check_stolen_fences": (("stolen activation", "version"), 2),
 }
 
 

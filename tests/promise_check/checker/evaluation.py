@@ -6,19 +6,27 @@ A rule is a function `check_*` of a module in `rules`. Its docstring names its p
 
 from dataclasses import dataclass, field
 
+from tests.promise_check.checker.fleet_history import FleetHistory
 from tests.promise_check.checker.history import IncompleteHistoryError, RanchHistory, group_records
+from tests.promise_check.checker.release_model import ReleaseHistory
 from tests.promise_check.checker.rules import (
+    area_releases,
     cluster,
     delivery,
     escapes,
     events,
+    grazing,
     plans,
     proofs,
     requests,
     status,
+    stimuli,
+    stolen_collars,
+    tracks,
 )
 
-RANCH_RULE_MODULES = (requests, plans, delivery, status, escapes, events, proofs)
+RANCH_RULE_MODULES = (requests, plans, delivery, status, escapes, events, proofs, grazing)
+FLEET_RULE_MODULES = (stimuli, tracks, stolen_collars)
 # The pushed view must meet these too, with each message taken as a read of the collars and of the herds.
 VIEW_RULES = (
     plans.check_herd_plans,
@@ -45,7 +53,11 @@ def evaluate_rules(records):
     if not records or records[-1]["kind"] != "end":
         raise IncompleteHistoryError("the last record does not have the kind 'end'")
     by_kind, by_ranch = group_records(records, "kind"), group_records(records, "ranch_id")
-    subjects = [("cluster", by_kind, list_rules(cluster))]
+    subjects = [
+        ("cluster", by_kind, list_rules(cluster)),
+        ("releases", ReleaseHistory(by_kind), list_rules(area_releases)),
+        ("fleet", FleetHistory(by_kind), list_rules(*FLEET_RULE_MODULES)),
+    ]
     for ranch_id in (record["ranch_id"] for record in by_kind["ranch"]):
         subjects.append((ranch_id, RanchHistory(by_ranch[ranch_id]), list_rules(*RANCH_RULE_MODULES)))
         view = RanchHistory(by_ranch[ranch_id])

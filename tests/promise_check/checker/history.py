@@ -20,6 +20,17 @@ def group_records(records, field_name):
     return groups
 
 
+def group_reports(records):
+    """Return the reports by DevEUI, with the times of their first webhook and first 204, or infinity."""
+    webhooks, reports = group_records(records["webhook"], "report_id"), []
+    for report in records["report"]:
+        posts = webhooks[report["report_id"]]
+        posted_at = min((each["sent_at"] for each in posts), default=math.inf)
+        accepted_at = min((each["time"] for each in posts if each["status"] == 204), default=math.inf)
+        reports.append(report | {"posted_at": posted_at, "accepted_at": accepted_at})
+    return group_records(reports, "dev_eui")
+
+
 class RanchHistory:
     def __init__(self, records):
         self.records = group_records(records, "kind")
@@ -27,16 +38,7 @@ class RanchHistory:
         self.saved_operations = [each for each in self.records["operation"] if each["status"] < 300]
         self.states = build_states(self.setup["members"], self.saved_operations)
         self.enforcements = group_records(self.records["enforcement"], "dev_eui")
-        accepted_times = {}
-        for webhook in self.records["webhook"]:
-            if webhook["status"] == 204:
-                accepted_times.setdefault(webhook["report_id"], webhook["time"])
-        # `accepted_at` is the time of a report's first 204, or infinity.
-        reports = [
-            report | {"accepted_at": accepted_times.get(report["report_id"], math.inf)}
-            for report in self.records["report"]
-        ]
-        self.reports = group_records(reports, "dev_eui")
+        self.reports = group_reports(self.records)
 
     def list_possible_states(self, start, end):
         """Return each state that can have been the committed one between `start` and `end`."""

@@ -9,6 +9,11 @@ def parse_time(text):
     return datetime.fromisoformat(text).timestamp() if text else math.inf
 
 
+def convert_position(position):
+    """Return [longitude, latitude] in 1e-5 degrees."""
+    return [round(position["longitude"] * 1e5), round(position["latitude"] * 1e5)]
+
+
 def convert_geometry(geometry):
     """Return the open rings of a GeoJSON polygon in 1e-5 degrees. No fence has no rings."""
     rings = geometry["coordinates"] if geometry else []

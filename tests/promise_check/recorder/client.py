@@ -9,9 +9,10 @@ RETRY_TIMEOUT_S = 180
 
 class RanchClient:
     def __init__(self, run, ranch, name):
-        self.run, self.ranch, self.generator = run, ranch, run.create_generator(name)
+        self.run, self.ranch, self.name, self.generator = run, ranch, name, run.create_generator(name)
         # The number of attempts depends on timing, so they must not consume `generator`.
         self._attempt_generator = run.create_generator(f"{name} attempts")
+        self.saved_requests = []
 
     def write_record(self, kind, **fields):
         self.run.write_record(kind, self.ranch.ranch_id, **fields)
@@ -46,7 +47,7 @@ class RanchClient:
         self.write_record("operation", name=name, target=target, **request, **outcome)
         if status >= 300:
             return None
-        self.ranch.saved_requests.append((request, response))
+        self.saved_requests.append((request, response))
         return response
 
     def send_reviewed_operation(self, name, method, path, body=None, **target):
@@ -71,10 +72,21 @@ class RanchClient:
             sent_at=sent_at,
             status=status,
             code=document.get("code"),
-            change_id=document.get("changes", {}).get("id"),
+            change_id=self.get_change_id(document),
             retry_after=response_headers.get("Retry-After"),
         )
         return status, response
+
+    def get_change_id(self, document):
+        return document.get("changes", {}).get("id")
+
+    def list_all_items(self, path):
+        page = self.call_api("GET", f"{path}?limit=200")
+        items = page["items"]
+        while page["next_cursor"]:
+            page = self.call_api("GET", f"{path}?limit=200&cursor={page['next_cursor']}")
+            items += page["items"]
+        return items
 
 
 def repeat_until_decided(send_attempt):

@@ -37,6 +37,8 @@ class CollarRunner:
         self.animal, self.is_lossy, self.webhook_path = animal, is_lossy, webhook_path
         self.cluster = client.ranch.cluster
         self.max_payload_bytes = 11 if self.generator.random() < 0.1 else 51
+        self.stimulus_generator = self.run.create_generator(f"{client.name} stimuli")
+        self.pulse_probability = self.stimulus_generator.choice((0, 0.05, 0.2, 1))
         self.recorded_state, self.sent_uplinks = None, []
         self.offline_until = self.outside_until = 0
 
@@ -47,6 +49,7 @@ class CollarRunner:
             if time.time() >= next_uplink_at:
                 next_uplink_at = time.time() + self.generator.uniform(3.5, 5)
                 self.move_animal()
+                self.give_stimuli()
                 self.exchange_frames()
 
     def draw_event(self, probability):
@@ -71,6 +74,29 @@ class CollarRunner:
             longitudes, latitudes = zip(*rings[0], strict=True)
             x, y = min(longitudes) - WEST + 130, max(latitudes) - SOUTH - 170
         self.animal.position = x + self.generator.randrange(40), y + self.generator.randrange(40)
+
+    def give_stimuli(self):
+        """Give random stimuli. A pulse while the run settles makes the collar send its counts again."""
+        if self.animal.protocol == 3:
+            generator, is_settling = self.stimulus_generator, self.run.is_settling.is_set()
+            for _ in range(0 if is_settling else generator.randrange(3)):
+                self.animal.collar.give_stimulus(is_pulse=False)
+            if generator.random() < (0.1 if is_settling else self.pulse_probability):
+                self.animal.collar.give_stimulus(is_pulse=True)
+
+    def describe_telemetry(self, payload):
+        """Return the collar's true position and counts, and whether `payload` has them."""
+        x, y = self.animal.position
+        telemetry = {"position": (WEST + x, SOUTH + y), "stimuli": None, "has_stimuli": False}
+        if self.animal.protocol != 3:
+            section = decode_report(payload).telemetry
+            return telemetry | {"has_position": bool(section and (section.position or section.offset))}
+        report, counts = report_codec.decode_report(payload), self.animal.collar.secure_state.stimuli
+        return telemetry | {
+            "has_position": (report.position or report.offset) is not None,
+            "stimuli": (counts.cue_count, counts.pulse_count),
+            "has_stimuli": report.stimuli is not None,
+        }
 
     def exchange_frames(self):
         if self.draw_network_fault(0.01):
@@ -98,6 +124,7 @@ class CollarRunner:
             frame_counter=self.animal.frame_counter,
             containment=None if containment is None else containment.name.lower(),
             escape_count=escape_count,
+            **self.describe_telemetry(payload),
             receipts=[
                 (kind, receipt.version)
                 for kind, receipt in receipts

@@ -7,6 +7,7 @@ from tests.promise_check.recorder.deployment import write_clock_offset
 from tests.reproductions.support.responses import send_request
 
 CLOCK_PROPAGATION_S = 3  # libfaketime caches the offset for up to 2 s.
+RELEASE_TIMEOUT_S = 15
 
 
 def inject_faults(run, fault_kinds):
@@ -30,13 +31,16 @@ def draw_fault(generator, kind, duration_s):
         "restart": (restart_nodes, []),
         "ingress": (fail_ingress, [action, duration_s]),
         "link": (cut_link, [generator.choice(("database", "inbound", "network_server")), duration_s]),
+        "release": (kill_nodes_during_release, [duration_s / 100]),
         "clock": (step_clock, [generator.choice((-86400, -30, 30, 86400)), duration_s]),
     }[kind]
 
 
 def fail_service(run, action, target, index, duration_s):
     portal, cluster = run.deployment.portal, run.deployment.local_cluster
+    sent_at = time.time()
     fault = portal.call(cluster.inject_fault, action, target, index)
+    run.write_record("service_fault", None, sent_at=sent_at, action=action, target=target)
     time.sleep(duration_s)
     portal.call(cluster.recover_fault, fault)
 
@@ -45,6 +49,14 @@ def fail_node_and_primary(run, action, node_index, duration_s):
     thread = run.start_thread(fail_service, run, "kill", "backend", node_index, duration_s, delay_s=1)
     fail_service(run, action, "database_primary", None, duration_s)
     thread.join()
+
+
+def kill_nodes_during_release(run, delay_s):
+    """Kill the three machines' nodes `delay_s` after the staff have sent a release."""
+    run.is_release_starting.wait(RELEASE_TIMEOUT_S)
+    time.sleep(delay_s)
+    for thread in [run.start_thread(fail_service, run, "kill", "backend", index, 2) for index in range(3)]:
+        thread.join()
 
 
 def fail_ingress(run, action, duration_s):

@@ -2,6 +2,13 @@
 
 import time
 
+from tests.promise_check.recorder.animal_records import (
+    CollarTrader,
+    poll_animals,
+    record_final_animals,
+    record_grazing,
+)
+from tests.promise_check.recorder.area_releases import AreaReleaser
 from tests.promise_check.recorder.client import RanchClient
 from tests.promise_check.recorder.collars import CollarRunner
 from tests.promise_check.recorder.deployment import start_deployment
@@ -22,7 +29,6 @@ class RecordedRanch(Ranch):
     def __init__(self, cluster, queue_limit):
         super().__init__(cluster, (2, 3, 3), queue_limit=queue_limit)
         self.register_animals((3, 2, 1), "heifers")
-        self.saved_requests = []
 
 
 def record_history(options):
@@ -50,6 +56,8 @@ def run_phases(run, options):
     threads = [run.start_thread(revoke_tokens, RanchClient(run, Ranch(run.deployment.cluster), "tokens"))]
     for index, client in enumerate(clients):
         threads.append(run.start_thread(Farmer(client).run_operations, index % 3 == 0))
+    releaser, trader = AreaReleaser(run), CollarTrader(run)
+    threads += [run.start_thread(releaser.run_releases), run.start_thread(trader.run_operations)]
     threads.append(run.start_thread(inject_faults, run, options.faults, delay_s=10))
     time.sleep(options.duration_s)
     run.is_settling.set()
@@ -63,8 +71,12 @@ def run_phases(run, options):
     for client in clients:
         repeat_saved_requests(client)
         record_proofs(client, started_at)
-    sleep_until(notified_at)
+    releaser.record_final_state()
+    sleep_until(notified_at)  # By then the last positions are stored too.
+    trader.record_final_state()
     for client in clients:
+        record_final_animals(client, client.ranch.animals)
+        record_grazing(client)
         for event in run.deployment.cluster.mock.notifications[client.ranch.ranch_id]:
             client.write_record("notification", sequence=event["sequence"])
 
@@ -82,7 +94,7 @@ def start_ranch(run, index):
     client = RanchClient(run, ranch, f"{index} farmer")
     members = {item["dev_eui"]: item["herd_id"] for item in ranch.call_api("GET", "/collars")["items"]}
     client.write_record("ranch", members=members, event_types=destination["event_types"], is_lossy=is_lossy)
-    for function in (poll_status, follow_view, poll_events, stream_events):
+    for function in (poll_status, follow_view, poll_events, stream_events, poll_animals):
         run.start_thread(function, RanchClient(run, ranch, f"{index} {function.__name__}"))
     for collar_index, animal in enumerate(ranch.animals):
         collar_client = RanchClient(run, ranch, f"{index} collar {collar_index}")
@@ -90,27 +102,18 @@ def start_ranch(run, index):
     return client
 
 
-def list_all_items(client, path):
-    page = client.call_api("GET", f"{path}?limit=200")
-    items = page["items"]
-    while page["next_cursor"]:
-        page = client.call_api("GET", f"{path}?limit=200&cursor={page['next_cursor']}")
-        items += page["items"]
-    return items
-
-
 def record_final_state(client):
-    changes = list_all_items(client, "/changes")[:-2]  # The two oldest are the registrations of the set-up.
+    changes = client.list_all_items("/changes")[:-2]  # The two oldest are the registrations of the set-up.
     client.write_record(
         "final",
-        collars=list_all_items(client, "/collars"),
+        collars=client.list_all_items("/collars"),
         events=client.call_api("GET", "/events?limit=10000")["items"],
         change_ids=[change["id"] for change in reversed(changes)],
     )
 
 
 def repeat_saved_requests(client):
-    for request, response in client.ranch.saved_requests:
+    for request, response in client.saved_requests:
         client.send_attempt(request, time.time())
         if request["path"] == "/edits":
             status, edit, _ = client.send_request("GET", f"/edits/{response['id']}", timeout_s=60)

@@ -11,6 +11,7 @@ class Run:
         self.is_settling = threading.Event()  # From then on there are no faults, losses or operations.
         self.are_collars_stopped = threading.Event()
         self.is_finished = threading.Event()
+        self.is_release_starting = threading.Event()  # A release of an area awaits its answer.
         self.errors = []
         self._threads = []
 

@@ -2,7 +2,11 @@
 
 from itertools import pairwise
 
+from tests.promise_check.checker.history import TIME_TOLERANCE_S
+from tests.promise_check.checker.values import convert_position, parse_time
+
 VERSION_FIELDS = ("desired_version", "due_version", "confirmed_version", "stored_version")
+PULSE_LIMIT = 30
 RECEIPT_KINDS = ("confirmed", "stored")
 
 
@@ -70,6 +74,33 @@ def check_desired_versions(history):
                 for read, item in history.list_collar_reads(dev_eui):
                     if read["sent_at"] > operation["time"]:
                         yield item["desired_version"] >= version, f"collar {dev_eui} at {read['time']}"
+
+
+def check_shown_positions(history):
+    """A shown position is that of the report which the collar built at `position_at`."""
+    for dev_eui in history.setup["members"]:
+        items = (item for _, item in history.list_collar_reads(dev_eui) if item["position"])
+        for shown_at, *position in sorted(
+            {(each["position_at"], *convert_position(each["position"])) for each in items}
+        ):
+            is_reported = any(
+                report["position"] == position
+                and abs(report["time"] - parse_time(shown_at)) <= TIME_TOLERANCE_S
+                for report in history.reports[dev_eui]
+            )
+            yield is_reported, f"collar {dev_eui}: {position} at {shown_at}"
+
+
+def check_shown_pulse_limits(history):
+    """P9: `is_pulse_limit_reached` is true only after 30 pulses, and null for an older collar."""
+    for dev_eui in history.setup["members"]:
+        counted_reports = [each for each in history.reports[dev_eui] if each["stimuli"]]
+        limit_times = [each["time"] for each in counted_reports if each["stimuli"][1] >= PULSE_LIMIT]
+        for read, item in history.list_collar_reads(dev_eui):
+            if item["is_pulse_limit_reached"] is not None:
+                is_reached = bool(limit_times) and limit_times[0] <= read["time"]
+                is_met = counted_reports and item["is_pulse_limit_reached"] <= is_reached
+                yield is_met, f"collar {dev_eui} at {read['time']}"
 
 
 def check_flags(history):
