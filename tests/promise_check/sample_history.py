@@ -73,7 +73,7 @@ def build_proof_edit(version, rings, start, end):
 
 
 def build_track(time, dev_eui, point_times, **fields):
-    items = [{"time": format_time(each), "position": POSITION} for each in point_times]
+    items = [{"time": format_time(each), "position": POSITION, "dev_eui": dev_eui} for each in point_times]
     return build_record("track", time, dev_eui=dev_eui, is_final=True, items=items, **fields)
 
 

@@ -11,7 +11,13 @@ import pytest
 
 from tests.promise_check.__main__ import run_command
 from tests.promise_check.checker.evaluation import evaluate_rules
-from tests.promise_check.sample_history import POSITION, RINGS, build_sample_history, format_time
+from tests.promise_check.sample_history import (
+    POSITION,
+    RINGS,
+    TRADED_DEV_EUI,
+    build_sample_history,
+    format_time,
+)
 
 FIRST_ASSIGNMENT = ("proof", "statement", "edits", 0, "assignments", 0)
 # For each rule, the path of a value in the sample history, and its replacement.
@@ -74,7 +80,7 @@ PLANTED_VIOLATIONS = {
     "check_track_losses": (("kill", "action"), "pause"),
     "check_transferred_tracks": (
         ("transferred track", "items"),
-        [{"time": format_time(15), "position": POSITION}],
+        [{"time": format_time(15), "position": POSITION, "dev_eui": TRADED_DEV_EUI}],
     ),
     "check_grazing_records": (("grazing", "items", 0, "ended_at"), None),
     "check_stolen_lists": (("trader final", "stolen_collars"), []),

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from tests.promise_check.checker.history import group_records, group_reports
+from tests.promise_check.checker.history import group_records, group_reports, list_replaced_collars
 
 INTERRUPTIONS = ("retirement", "replacement", "theft", "transfer")
 
@@ -19,6 +19,10 @@ class FleetHistory:
 
     def list_interruptions(self, dev_eui, *names):
         return [each for each in self.interruptions[dev_eui] if each["name"] in names]
+
+    def list_selected_collars(self, dev_eui):
+        """The animals have no ear tags, so a DevEUI also selects the collars that it has replaced."""
+        return {dev_eui} | list_replaced_collars(self.operations["replacement"], dev_eui)
 
     def group_final_reads(self, kind):
         """Return each collar's reads after the run, one for each ranch that can have had it."""

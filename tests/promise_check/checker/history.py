@@ -31,6 +31,15 @@ def group_reports(records):
     return group_records(reports, "dev_eui")
 
 
+def list_replaced_collars(saved_operations, dev_eui):
+    """Return each collar from which a sequence of replacements leads to `dev_eui`."""
+    dev_euis = {dev_eui}
+    for operation in reversed(saved_operations):
+        if operation["name"] == "replacement" and operation["body"]["dev_eui"] in dev_euis:
+            dev_euis.add(operation["target"]["dev_eui"])
+    return dev_euis - {dev_eui}
+
+
 class RanchHistory:
     def __init__(self, records):
         self.records = group_records(records, "kind")

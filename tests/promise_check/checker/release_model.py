@@ -22,28 +22,32 @@ def do_rectangles_overlap(first_ring, second_ring):
 class ReleaseState:
     fences: dict = field(default_factory=dict)  # The rings of each herd's last edit.
     herd_states: dict = field(default_factory=dict)  # The `state` of each herd of the latest release.
+    area: list = field(default_factory=list)  # The rings of that release, which are equal or disjoint.
     event_counts: Counter = field(default_factory=Counter)  # The `ranch_released` events, by ranch id.
 
     def get_due_fence(self, herd):
         return [] if self.herd_states.get(herd) == "released" else self.fences[herd]
 
-    def select_herds(self, body):
-        rings = [convert_geometry({"coordinates": each})[0] for each in body["geometry"]["coordinates"]]
+    def select_herds(self, body, added_rings):
         named_herds = {(each["ranch_id"], each["herd_id"]) for each in body["herds"]}
         return {
             herd
             for herd, fence in self.fences.items()
             if herd in named_herds
             or herd[0] in body["ranch_ids"]
-            or any(do_rectangles_overlap(fence[0], ring) for ring in rings)
+            or any(do_rectangles_overlap(fence[0], ring) for ring in added_rings)
         }
 
     def apply_area_release(self, operation):
-        self.herd_states = {}
+        self.herd_states, self.area = {}, []
         self.apply_area_extension(operation)
 
     def apply_area_extension(self, operation):
-        herds = [each for each in self.select_herds(operation["body"]) if self.get_due_fence(each)]
+        body = operation["body"]
+        rings = [convert_geometry({"coordinates": each})[0] for each in body["geometry"]["coordinates"]]
+        added_rings = [ring for ring in rings if ring not in self.area]
+        self.area += added_rings
+        herds = [each for each in self.select_herds(body, added_rings) if self.get_due_fence(each)]
         self.event_counts.update({ranch_id for ranch_id, _ in herds})
         self.herd_states |= dict.fromkeys(herds, "released")
 

@@ -3,7 +3,7 @@
 The animals have no ear tags, so a proof also has the earlier collars of each animal that wore its collar.
 """
 
-from tests.promise_check.checker.history import TIME_TOLERANCE_S
+from tests.promise_check.checker.history import TIME_TOLERANCE_S, list_replaced_collars
 from tests.promise_check.checker.values import parse_time
 
 
@@ -32,20 +32,11 @@ def list_escapes_at(proof, time, margin_s):
     ]
 
 
-def list_replaced_collars(history, dev_eui):
-    """Return each collar from which a sequence of replacements leads to `dev_eui`."""
-    dev_euis = {dev_eui}
-    for operation in reversed(history.saved_operations):
-        if operation["name"] == "replacement" and operation["body"]["dev_eui"] in dev_euis:
-            dev_euis.add(operation["target"]["dev_eui"])
-    return dev_euis - {dev_eui}
-
-
 def check_proof_collars(history):
     """PRF2: another collar in a proof is one that its collar has replaced, with receipts that it has sent."""
     for proof in history.records["proof"]:
         dev_eui = proof["dev_eui"]
-        allowed = {dev_eui} | list_replaced_collars(history, dev_eui)
+        allowed = {dev_eui} | list_replaced_collars(history.saved_operations, dev_eui)
         assignments = list_all_assignments(proof)
         listed = {entry["dev_eui"] for entry in assignments + proof["statement"]["incidents"]}
         stated = {

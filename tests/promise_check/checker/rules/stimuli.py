@@ -29,34 +29,44 @@ def check_stimulus_totals(history):
             )
 
 
+def list_counting_reports(history, dev_eui):
+    return [report for report in history.reports[dev_eui] if report["has_stimuli"]]
+
+
+def add_counts(counts):
+    return [sum(column) for column in zip([0, 0], *filter(None, counts), strict=True)]
+
+
 def check_final_stimuli(history):
     """P9: the final totals have every accepted count, and the ranches of a collar count nothing twice."""
     last_fault_time = max((each["time"] for each in history.records["fault_end"]), default=0)
     for dev_eui, reads in history.group_final_reads("stimuli").items():
-        reports = [each for each in history.reports[dev_eui] if each["has_stimuli"]]
-        # A crash can lose counts, so only those that were accepted after the last fault are required.
+        # A crash can lose counts, so only those that were sent after the last fault are required.
         accepted_counts = [
-            each["stimuli"]
-            for each in reports
-            if last_fault_time < each["posted_at"] and each["accepted_at"] < reads[0]["sent_at"]
+            report["stimuli"]
+            for report in list_counting_reports(history, dev_eui)
+            if last_fault_time < report["posted_at"] <= report["accepted_at"] < reads[0]["sent_at"]
         ]
-        if reports:
-            minimum = (
-                accepted_counts[-1] if accepted_counts and not history.interruptions[dev_eui] else [0, 0]
-            )
-            totals = [sum(each) for each in zip([0, 0], *filter(None, map(get_counts, reads)), strict=True)]
-            bounds = zip(minimum, totals, reports[-1]["stimuli"], strict=True)
-            is_met = all(low <= total <= high for low, total, high in bounds)
-            yield is_met, f"collar {dev_eui}: {minimum=} {totals=} own={reports[-1]['stimuli']}"
+        minimum = add_counts([] if history.interruptions[dev_eui] else accepted_counts[-1:])
+        maximum = add_counts(
+            report["stimuli"]
+            for each in history.list_selected_collars(dev_eui)
+            for report in list_counting_reports(history, each)[-1:]
+        )
+        totals = add_counts(map(get_counts, reads))
+        is_met = all(low <= total <= high for low, total, high in zip(minimum, totals, maximum, strict=True))
+        yield is_met, f"collar {dev_eui}: {minimum=} {totals=} {maximum=}"
 
 
 def check_unreported_stimuli(history):
     """P9: a collar that has sent no counts has null counts and unknown time, never 0."""
     for read in history.records["stimuli"]:
-        reports = history.reports[read["dev_eui"]]
-        if read["total"] and not any(
-            each["has_stimuli"] and each["posted_at"] <= read["time"] for each in reports
-        ):
+        has_reported = any(
+            report["posted_at"] <= read["time"]
+            for dev_eui in history.list_selected_collars(read["dev_eui"])
+            for report in list_counting_reports(history, dev_eui)
+        )
+        if read["total"] and not has_reported:
             is_met = all(
                 (each["cue_count"], each["pulse_count"], each["is_reported"]) == (None, None, False)
                 for each in (read["total"], *read["items"])

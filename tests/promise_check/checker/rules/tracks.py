@@ -12,13 +12,19 @@ NODE_TARGETS = ("backend", "machine")
 def is_point_of_report(point, report):
     """A point's time has whole seconds."""
     is_timely = abs(parse_time(point["time"]) - report["time"]) <= 1 + TIME_TOLERANCE_S
-    return is_timely and convert_position(point["position"]) == report["position"]
+    is_same_collar = point["dev_eui"] == report["dev_eui"]
+    return is_timely and is_same_collar and convert_position(point["position"]) == report["position"]
 
 
 def check_track_positions(history):
     """P9: each position of a track is that of a separate report, with that report's time."""
     for read in history.records["track"]:
-        reports = [each for each in history.reports[read["dev_eui"]] if each["posted_at"] <= read["time"]]
+        reports = [
+            report
+            for dev_eui in history.list_selected_collars(read["dev_eui"])
+            for report in history.reports[dev_eui]
+            if report["posted_at"] <= read["time"]
+        ]
         for point in read["items"]:
             report = next((each for each in reports if is_point_of_report(point, each)), None)
             if report:
