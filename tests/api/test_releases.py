@@ -338,6 +338,16 @@ async def test_the_area_grows_under_one_release(server, ranch, bulls):
     assert_problem(await server.send_request("POST", f"/v1/releases{path}", {}), 409, "release_undone")
 
 
+async def test_a_repeated_extension_returns_the_release_after_its_undo(server, ranch, bulls):
+    release = await post_release(server, geometry=WEST_FIRE)
+    path, headers = f"/{release['id']}/extend", {"Idempotency-Key": "extension"}
+    await post_release(server, path, headers=headers, geometry=EAST_FIRE)
+    await post_release(server, f"/{release['id']}/undo")
+    repeated = await post_release(server, path, headers=headers, geometry=EAST_FIRE)
+    assert map_herds(repeated) == {"bulls": "resumed", HERD_ID: "resumed"}
+    assert await list_released_ids(ranch) == []
+
+
 @pytest.mark.parametrize("selector", ["repetition", "herd", "ranch", "area"])
 @pytest.mark.parametrize("change", ["fence", "pen", "scheduled move"])
 async def test_a_further_request_suspends_what_was_saved_since_the_release(server, ranch, change, selector):

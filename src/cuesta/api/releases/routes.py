@@ -126,7 +126,12 @@ async def extend_release(
 ) -> CooperativeRelease:
     """Add land, ranches or herds to the release, and repeat it in the ranches where it has failed."""
     target = await _parse_target(body)
-    selection = await requests.select_herds(context.database, target, request.get_time, release_id)
+    try:
+        selection = await requests.select_herds(context.database, target, request.get_time, release_id)
+    except requests.ReleaseUndoneError:
+        if dry_run or not await requests.find_answered_release(context.database, request.attempt):
+            raise
+        return await _finish_request(context, release_id)
     if dry_run:
         response.status_code = 200
         async with context.database.read() as connection:

@@ -17,6 +17,7 @@ from cuesta.storage.releases.selection import SurveyedHerd, count_collars, surve
 
 _NOW = "date_part('epoch', clock_timestamp())"
 _SELECT_ANSWERED = "SELECT release_id FROM releases WHERE $1 = ANY (request_ids)"
+_ADD_REQUEST_ID = "UPDATE releases SET request_ids = request_ids || $2::bytea WHERE release_id = $1"
 _INSERT_TASKS = f"""
     WITH release AS (UPDATE releases SET last_step = last_step + 1 WHERE release_id = $1 RETURNING last_step)
     INSERT INTO release_tasks (
@@ -149,8 +150,7 @@ async def save_release(
                 raise ConflictError("the release of this request has been pruned", "already_applied")
             return answered_id
         if release_id := await _find_equal_release(connection, digest, selection, request.get_time):
-            query = "UPDATE releases SET request_ids = request_ids || $2::bytea WHERE release_id = $1"
-            await connection.execute(query, release_id, request_id)
+            await connection.execute(_ADD_REQUEST_ID, release_id, request_id)
             return release_id
         release_id = str(uuid.uuid4())
         await connection.execute(
@@ -176,6 +176,7 @@ async def extend_release(database: Database, request: Request, release_id: str, 
             return
         if release.undone_at:
             raise ReleaseUndoneError(release)
+        await connection.execute(_ADD_REQUEST_ID, release_id, request.attempt.request_id)
         if area := selection.target.area:
             if release.area:
                 area = await asyncio.to_thread(Area.from_bytes(release.area).add, area)
