@@ -7,6 +7,7 @@ from tests.promise_check.checker.values import convert_position, parse_time
 
 VERSION_FIELDS = ("desired_version", "due_version", "confirmed_version", "stored_version")
 PULSE_LIMIT = 30
+MAX_TIMESTAMP_AGE_S = 5
 RECEIPT_KINDS = ("confirmed", "stored")
 
 
@@ -76,16 +77,21 @@ def check_desired_versions(history):
                         yield item["desired_version"] >= version, f"collar {dev_eui} at {read['time']}"
 
 
+def is_time_of_report(time, report):
+    """A webhook whose timestamp is over 5 s old has the time of its arrival (docs/reference/time.md)."""
+    late_from = max(report["time"] + MAX_TIMESTAMP_AGE_S - TIME_TOLERANCE_S, report["posted_at"])
+    return abs(report["time"] - time) <= TIME_TOLERANCE_S or late_from <= time <= report["accepted_at"]
+
+
 def check_shown_positions(history):
-    """A shown position is that of the report which the collar built at `position_at`."""
+    """A shown position is that of the report whose time is `position_at`."""
     for dev_eui in history.setup["members"]:
         items = (item for _, item in history.list_collar_reads(dev_eui) if item["position"])
         for shown_at, *position in sorted(
             {(each["position_at"], *convert_position(each["position"])) for each in items}
         ):
             is_reported = any(
-                report["position"] == position
-                and abs(report["time"] - parse_time(shown_at)) <= TIME_TOLERANCE_S
+                report["position"] == position and is_time_of_report(parse_time(shown_at), report)
                 for report in history.reports[dev_eui]
             )
             yield is_reported, f"collar {dev_eui}: {position} at {shown_at}"
