@@ -5,6 +5,69 @@
 The simulator and its checker grew with the backend, so they can share its mistakes. Models that wrote none of the product
 therefore checked P1 to P7 and the manual for release 0.2.0, and P1 to P8 for release 0.3.0, with harnesses that are not part of the project.
 
+## Release 0.5.0
+
+A model that had written none of the product added 19 rules to `tests/promise_check`, each with a planted violation.
+
+### Method
+
+Beside the eight ranches of the earlier rules, the staff release, extend and undo random areas, ranches and herds of four ranches, whose farmers
+fence herds again meanwhile. Two more ranches transfer collars to each other, and mark some as stolen. Every collar of protocol 3 gives cues and
+pulses. A new fault kills three of the four nodes 22 to 250 ms after a release is sent.
+
+| The manual promises | Rules |
+|---|---|
+| An answered release survives, and is applied without a repetition | `check_release_list`, `check_release_progress`, `check_released_collars` |
+| A repetition returns the same release, and saves nothing twice | `check_release_repetitions`, `check_area_release_events` |
+| Exactly the selected herds are released, and the undo leaves alone those that were fenced again | `check_release_selections`, `check_released_herds` |
+| Totals of stimuli are the collar's own, and null if it has reported none | `check_stimulus_totals`, `check_final_stimuli`, `check_unreported_stimuli` |
+| Each position was reported, and only a killed node loses any, for 10 s | `check_track_positions`, `check_track_losses` |
+| A transfer hides the earlier track from both ranches | `check_transferred_tracks` |
+| Grazing records follow the due fences | `check_grazing_records` |
+| A stolen collar is listed, gets no fence, raises no event and keeps its track | `check_stolen_*`, `check_track_losses` |
+| Lists and pushed views show reported positions and pulse limits | `check_shown_positions`, `check_shown_pulse_limits` |
+
+These are **not covered**:
+
+- Signed groups, because the mock has no multicast. Several networks, and ChirpStack.
+- The delay of a view's telemetry, batteries, motionless animals, the welfare events, and stimuli by day or by herd.
+- The erasure of stored blocks, which takes longer than a run. Grazing while a move is later undone. Restores and wrong clocks.
+- Overlapping releases, and selection by an animal's position alone. No answer had `pending_ranch_ids`, so no run had a crash between a release's
+  answer and its application. 37 attempts of the staff got 503 or no answer.
+
+### Runs
+
+Seed 4701 ended at the caller's timeout, and 4702 at an error of the new recorder. Neither has a history that can be checked.
+The failures below are those of the final checker.
+
+| Seed | Load | Faults | Reports | Operations | Releases of an area | Transfers | Checks, about | Repeated extension | Lost position | Other failures |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 4703 | 100 s | 6 | 3,529 | 291 | 22 | 4 | 216,000 | 10 | 2 of 2,099 | |
+| 4704 | 240 s | 13 | 5,641 | 607 | 50 | 16 | 345,000 | 21 | 13 of 2,642 | |
+| 4705, after the fix, with `--faults release backend overlap machine` | 150 s | 9 | 4,246 | 340 | 26 | 7 | 277,000 | 0 | 28 of 2,018 | |
+| 4706, after the fix | 170 s | 9 | 4,730 | 444 | 35 | 11 | 316,000 | 0 | 5 of 2,430 | 1 of NET4 |
+
+**No run passed every rule.**
+
+### Findings
+
+| Finding | State |
+|---|---|
+| After the undo, a repeated extension got 409 `already_applied`, because the selection came before the look-up of its key. | Fixed |
+| 9 lost positions were offsets from the former ranch's fence, after a transfer. One had only its low bits, from a collar without a fence whose area was unknown. | Open, with expected failures in `test_track_omits_relative_positions.py` |
+| 3 were brief reports after lost ones. By the code, an unknown status digest leaves the offset without a fence. | Open, and not reproduced |
+| 35 were up to 36 s older than the kill of a node. Its log shows that its writes had failed in an outage, and each is repeated only after 10 s. They were matched to that node by time. | Open, without a test. The manual permits it, and now says so clearly. The rule accepts only an outage that lasts until the kill. |
+| Two fragments were queued for a collar, 1.4 s after a node's link to the network server returned. | An earlier known issue |
+
+### Changes of the checker
+
+These followed the first runs:
+
+- An extension releases a herd again only if the *added* land touches it. The model had used the request's whole area, against the manual (4 failed checks).
+- A DevEUI also selects the earlier collars of an animal without an ear tag (108 failed checks). That is deliberate, and was documented only for proofs.
+  The manual now states it, and the rules accept exactly the replaced collars.
+- `position_at` is the arrival of a webhook that is over 5 s late (2 failed checks). The manual stated that only for the last contact. The rule now accepts it.
+
 ## Release 0.3.0
 
 The check of 0.2.0 compared only versions, and missed the defects of containment. This one judges by where each animal can go
