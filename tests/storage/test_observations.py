@@ -652,6 +652,15 @@ async def test_a_reused_collar_shows_nothing_of_its_previous_animal(collar):
 async def test_an_escape_of_the_previous_release_continues_and_ends(open_database, database_url):
     ranch = RanchDriver(open_database(database_url), "north")
     async with ranch.database.write() as connection:
+        await apply_migrations(connection, NUMBERED_MIGRATION_IDS[:1])
+        await connection.execute(
+            f"""
+            INSERT INTO ranches VALUES ('north', 'North', 'UTC', 1000, 0, 1);
+            INSERT INTO herds VALUES ('north', 'cows');
+            INSERT INTO collars (dev_eui, ranch_id, herd_id, registered_at, revision)
+            VALUES ('{COW_1}', 'north', 'cows', {ranch.now - 1}, 1)
+            """
+        )
         await apply_migrations(connection, NUMBERED_MIGRATION_IDS)
         await connection.execute(
             """
@@ -664,7 +673,7 @@ async def test_an_escape_of_the_previous_release_continues_and_ends(open_databas
             Containment.ESCAPED,
         )
     await migrate(ranch.database)
-    collar = CollarDriver(await ranch.create(cows=[COW_1]))
+    collar = CollarDriver(ranch)
     await collar.start_node()
     await collar.confirm_fence()
     for name in ("escaped", "contained"):
