@@ -117,3 +117,20 @@ On 8 cores, 12 processes perform about 60 operations a second.
 
 The last run had 600 seeds from each of 502,000, 503,000, 515,000, 516,000, 524,000 and 525,000, with 510,524 uplinks, 3,194 storage
 losses and 1,604 restores. The one before it had those seeds less 100,000.
+
+## Searches with protocol 3 and releases of an area
+
+Each row has 400 sequences, of consecutive seeds. That is 115,787 operations in all, where the target is 200,000 without a failure.
+
+| Commit | First seed | Weights | Operations | Failed |
+|---|---|---|---|---|
+| aa29083e | 71,000,000 | Area releases | 18,061 | Three by the model's rule for a reused herd id, and 71000050, a [defect of the selection](releases-across-ranches.md). All are fixed. |
+| aa29083e | 71,100,000 | Default | 21,662 | 71100034: an undo after a restore is refused. Saved, and not traced. |
+| With those fixes | 72,000,000 | Area releases | 18,154 | 0 |
+| The same | 72,100,000 | Default | 21,831 | 72100188: a replayed escape under a mistyped key. Saved, and not traced. |
+| The same | 72,200,000 | Herds | 17,950 | 0 |
+| The same | 72,300,000 | Faults | 18,129 | 0 |
+
+One sequence of the first row stood still for 20 minutes. It looked like a deadlock of the restore, but the harness caused it. It assumes that the server process of a terminated
+connection is about to end. That process was waiting for the restore's lock, and so never read its socket, while a live statement waited for it in turn. The virtual clock stood still for that
+statement, so the restore could not go on. The server now checks its clients' sockets while it waits.

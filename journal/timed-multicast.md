@@ -131,6 +131,8 @@ assignments without a violation, through a redraw and a killed node.
 | ChirpStack | 014a94c4; 1 | 10, the default | 325 | 0.32 | 220 / 372 / 399 |
 | ChirpStack | ca724c2d; 2 | 1,000 | 299 | 0.21 | 228 / 367 / 594 |
 | The Things Stack | ca724c2d; 2 | | 294 | 0.13 | 255 / 491 / 652 |
+| ChirpStack | 5feba506; 3 | 1,000 | 273 | 0.12 | 248 / 456 / 653 |
+| The Things Stack | 5feba506; 3 | | 319 | 0.16 | 169 / 518 / 551 |
 
 Only the server with the default batch had the failed read of a gateway's log, so that was a missing setting. `network-server check` did not look for it: it passed while a log was
 short, and then advised a longer one. It now times its read. The guess that the unread log had sent the fourth herd to unicast is not supported, because the second row has that failure and the most
