@@ -32,7 +32,7 @@ from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE
 from cuesta.protocol.report import Containment
 from cuesta.storage.connection.primary import open_connection
 
-PADDOCK_RADIUS = 0.004  # This is in degrees.
+PADDOCK_RADIUS = 0.004  # In degrees.
 SETTLING_TIME_S = 6  # Rollouts are checked within this time.
 PROCESS_KINDS = {
     "workers": ["backend python"],

@@ -33,7 +33,7 @@ from cuesta.simulator.run import shared_clock
 
 @dataclass(frozen=True)
 class Case:
-    rates: list[int]  # These are the uplinks per second, in consecutive phases.
+    rates: list[int]  # The uplinks per second, in consecutive phases.
     phase_duration_s: int
     schedule: tuple = ()  # The format is that of `disturbances.run_schedule`.
     collar_count: int = 60_000

@@ -18,7 +18,7 @@ class Member:
 
 @dataclass(eq=False)
 class Device:
-    secret: str  # This is a token, or the code of an open invitation.
+    secret: str  # A token, or the code of an open invitation.
     is_open: bool = False
     is_direct: bool = False  # Its creator has seen its token.
 

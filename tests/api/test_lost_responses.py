@@ -19,7 +19,7 @@ from tests.support.paddock_files import make_geojson
 from tests.support.resources import FEATURES, TOMORROW, WEBHOOK_URL, create_release, create_resources
 
 START = f"{TOMORROW:%Y-%m-%dT%H:%M}Z"
-MAX_RUN_TIME_S = 60  # This is shorter than the default retry timeout.
+MAX_RUN_TIME_S = 60  # Shorter than the default retry timeout.
 ARGUMENTS = {
     "init": "{ranch_id}-new",
     "move": "heifers --to A --scheduled-moves keep",

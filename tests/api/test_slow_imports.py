@@ -7,7 +7,7 @@ import time
 from cuesta.api.imports import collars, maps
 from tests.support.api import EAST_PADDOCK, allocate_dev_euis
 
-DELAY_S = 4.5  # This is above idle_in_transaction_session_timeout.
+DELAY_S = 4.5  # Above idle_in_transaction_session_timeout.
 
 
 def delay_function(monkeypatch, module, name):
@@ -23,7 +23,7 @@ def delay_function(monkeypatch, module, name):
 async def test_imports_are_saved_after_slow_matching(ranch, monkeypatch):
     delay_function(monkeypatch, collars, "match_rows")
     delay_function(monkeypatch, maps, "_build_result")
-    monkeypatch.setattr(collars, "TIMEOUT_PER_COLLAR_S", 10)  # This is the timeout of 10,000 rows.
+    monkeypatch.setattr(collars, "TIMEOUT_PER_COLLAR_S", 10)  # The timeout of 10,000 rows.
     feature = {"type": "Feature", "properties": {"name": "Slow"}, "geometry": EAST_PADDOCK}
     async with asyncio.timeout(20):
         collar_result, map_result = await asyncio.gather(

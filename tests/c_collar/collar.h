@@ -107,7 +107,7 @@ typedef struct {
 typedef struct {
     uint32_t version, time, handover;
     bool has_time, has_handover, is_correction;
-    int reference_count; /* This is 0 unless the handover is a set. */
+    int reference_count; /* 0 unless the handover is a set. */
     uint16_t references[MAX_REFERENCES];
     Fence fence;
 } Move;
@@ -142,7 +142,7 @@ typedef struct {
 } Run;
 
 typedef struct {
-    const Point *position; /* This is NULL without a valid fix. */
+    const Point *position; /* NULL without a valid fix. */
     Containment containment;
     int battery_percent;
 } Telemetry;
@@ -250,7 +250,7 @@ typedef struct {
     bool has_valid_time;
 
     Transfer transfer;
-    unsigned fragment_bitmap; /* This is nonzero exactly during a partial transfer. */
+    unsigned fragment_bitmap; /* Nonzero exactly during a partial transfer. */
     uint8_t fragments[MAX_FRAGMENTS][MAX_DOWNLINK_BYTES];
     int fragment_sizes[MAX_FRAGMENTS], failure_state;
     int64_t last_fragment_at;

@@ -22,7 +22,7 @@ SOURCE_DIRECTORY = Path(__file__).parent
 SEED = 0
 TIMEOUT_S = 30
 
-# These are values of the collar's CAPABILITIES argument. "protocol_1" and "cuesta" are the firmware of
+# Values of the collar's CAPABILITIES argument. "protocol_1" and "cuesta" are the firmware of
 # releases 0.1.0 and 0.2.0, and "protocol_3" has Cuesta's full capabilities.
 PROFILES = {
     "protocol_1": "protocol-1",

@@ -14,7 +14,7 @@ pytestmark = [
     REQUIRES_DISK_FAULTS,
 ]
 
-OBSERVATION_TIME_S = 25  # This is twice the time after which a hung primary is replaced.
+OBSERVATION_TIME_S = 25  # Twice the time after which a hung primary is replaced.
 
 
 @pytest.mark.parametrize("fault", [HANG, "error=EIO"])

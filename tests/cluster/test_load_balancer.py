@@ -88,7 +88,7 @@ async def test_edit_without_an_idempotency_key_is_not_repeated(cluster):
     owner_index = await find_serving_index(cluster, cluster.url + EDITS_PATH)
     fault = await cluster.inject_fault("pause", "backend", owner_index)
     request = asyncio.create_task(find_serving_index(cluster, cluster.url + EDITS_PATH))
-    await asyncio.sleep(7)  # This is above the timeout of a repeatable request.
+    await asyncio.sleep(7)  # Above the timeout of a repeatable request.
     await cluster.recover_fault(fault)
     assert await request == owner_index
 

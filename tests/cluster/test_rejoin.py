@@ -19,7 +19,7 @@ from tests.support.database_faults import kill_after_unreplicated_commit
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
-OBSERVATION_TIME_S = 8  # This is long enough for Patroni to promote a restarted leader.
+OBSERVATION_TIME_S = 8  # Long enough for Patroni to promote a restarted leader.
 CATCH_UP_TIMEOUT_S = 40
 
 

@@ -17,7 +17,7 @@ TRANSLATIONS = [
     for entry in json.loads(path.read_text()).items()
 ]
 
-# These are proper names, HTTP headers and GeoJSON.
+# Proper names, HTTP headers and GeoJSON.
 UNTRANSLATED_LITERALS = {
     "Cuesta",
     "Google Maps",

@@ -24,7 +24,7 @@ from cuesta.simulator.udp.inventory import Inventory
 from cuesta.simulator.udp.tts_provisioning import provision_tts
 from tests.support.real_servers import read_server_options
 
-FIRST_COUNTER = 130_000_000  # This is far above the 16 bits that a frame carries.
+FIRST_COUNTER = 130_000_000  # Far above the 16 bits that a frame carries.
 
 
 def generate_eui():

@@ -4,7 +4,7 @@ from cuesta.protocol.report import Containment
 from cuesta.simulator.operations.shapes import PADDOCK_NAMES, ROAD_NAMES, get_center
 from tests.support.fences import CENTER
 
-# This is the delay from a change of fence until an animal that follows its fence walks into it.
+# The delay from a change of fence until an animal that follows its fence walks into it.
 DEPARTURE_DELAY_S = 600
 
 _STEP_UNITS = 10

@@ -4,7 +4,7 @@ from cuesta.checker.containment.announcements import list_plan
 from cuesta.checker.model.undo import copy_without_releases
 from tests.model.world import list_unmoved_collars
 
-SILENCE_S = 1800  # This is also the time for which a restore awaits reports.
+SILENCE_S = 1800  # Also the time for which a restore awaits reports.
 
 
 def _summarize_herds(model):

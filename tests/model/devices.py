@@ -44,7 +44,7 @@ class Uplink(NamedTuple):
     frame: DataFrame
     report: ReportedState
     sent_s: int
-    clock_error_s: int  # This is the error of the network server's timestamp.
+    clock_error_s: int  # The error of the network server's timestamp.
     position: tuple[int, int]
 
 
@@ -54,8 +54,8 @@ class Device:
         self.key = key
         self._activated_fences = []
         self.install_firmware(_DEFAULT_FIRMWARES[index % len(_DEFAULT_FIRMWARES)])
-        self.position = GRAZING_POINTS["A"]  # This is the animal's true position, which every fix equals.
-        self.geometries = {0: None}  # These are the geometries of all versions that the collar has enforced.
+        self.position = GRAZING_POINTS["A"]  # The animal's true position, which every fix equals.
+        self.geometries = {0: None}  # The geometries of all versions that the collar has enforced.
         self.enforcements = [(0, 0)]  # Each pair is the time of an activation and its version.
         self.open_geometries = [(0, ())]  # Each pair is a time, and the fences that were open from then on.
         self.has_mistyped_key = False
@@ -76,7 +76,7 @@ class Device:
         self._fix_error_m = (MIN_FIX_ERROR_M, MAX_FIX_ERROR_M)[index % 2]
         self._report_reader = ReportReader()
         self.max_report_bytes = 51
-        self.faults = set()  # These are the flags that the collar's faults so far can cause.
+        self.faults = set()  # The flags that the collar's faults so far can cause.
         self.has_undetected_fault = False  # The backend cannot know yet what this collar enforces.
         self._queue = []
         self._session_number = self._frame_counter = 0
@@ -119,7 +119,7 @@ class Device:
         """Start anew, because the backend may have lost what it knew. Earlier events no longer count."""
         self.reports = ReportLog()
         self.event_sequence = event_sequence
-        self.is_reported_escaped = None  # This is unknown until the collar reports an escape or a return.
+        self.is_reported_escaped = None  # Unknown until the collar reports an escape or a return.
         self.may_continue_escape = True
 
     def advance_time(self, epoch, time_s):

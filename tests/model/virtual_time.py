@@ -19,7 +19,7 @@ _IO_TIMEOUT_S = 120  # This timeout is in real time.
 class VirtualTime(selectors.DefaultSelector):
     def __init__(self):
         super().__init__()
-        self.now_s = 1000.0  # This is the monotonic clock, which is not near 0 in a real process either.
+        self.now_s = 1000.0  # The monotonic clock, which is not near 0 in a real process either.
         self.pending_operations = set()  # The clock stands still while this set has an element.
         self.handle_stall = lambda: None
         self.mean_latency_s = 0.001

@@ -43,12 +43,12 @@ class Ranch:
     id: str
     translator: Translator
     model: RanchModel = field(default_factory=RanchModel)
-    # These are copies of the model at earlier times, none of which is the time of a change.
+    # Copies of the model at earlier times, none of which is the time of a change.
     snapshots: tuple = ()
     restored_change_count: float = inf  # A move of this `sequence` or above is from after the latest restore.
     tokens: dict = field(default_factory=dict)  # The key is the author.
-    collars: dict = field(default_factory=dict)  # These are the collars as the API last listed them.
-    herds: dict = field(default_factory=dict)  # These are the herds as the API last listed them.
+    collars: dict = field(default_factory=dict)  # The collars as the API last listed them.
+    herds: dict = field(default_factory=dict)  # The herds as the API last listed them.
     checked_change_count: int = 0  # This was the number of changes at the time of the last listing.
     checked_model: RanchModel = field(default_factory=RanchModel)  # This was the state at that time.
     judge: ContainmentJudge = field(default_factory=lambda: ContainmentJudge(SHAPES))
@@ -58,7 +58,7 @@ class Ranch:
     )  # This pairs the model's keys of animals and herds with the API's.
     events: list = field(default_factory=list)  # These events have been read.
     checked_event_count: int = 0
-    recent_models: list = field(default_factory=list)  # These are the states since events were last checked.
+    recent_models: list = field(default_factory=list)  # The states since events were last checked.
     release_authors: list = field(default_factory=list)  # These saved the releases since the latest restore.
     restored_release_count: int = 0  # The latest restore brought back this many `ranch_released` events.
     # This maps each collar to the inputs of its last compared plan.
@@ -91,7 +91,7 @@ class World:
         self.backend_lag_s = self.network_offset_s = 0
         self.prune_cutoff_s = self.restored_s = -inf
         self.contacts_written_at = -inf  # By this monotonic time, the node has written every report.
-        self.step_started_at = -inf  # This is a monotonic time.
+        self.step_started_at = -inf  # A monotonic time.
         self.ranches = [Ranch(ranch_id, Translator(ranch_id, SHAPES, self.epoch)) for ranch_id in RANCH_IDS]
         self.assignments = AssignmentLog()
         self.counts = Counter()
@@ -109,8 +109,8 @@ class World:
         self.lost_versions = set()  # Each is a collar's name, and a version of it that any restore has lost.
         self.withheld_versions = set()  # Each is a silent collar's name, and a reissue of the backup's fence.
         self.version_floor = -1  # Versions from after the latest restore are above this value.
-        self.has_uplink_orders = True  # This is false if the latest restore lacked the order of uplinks.
-        self.area_releases = ()  # These are the releases across ranches, the oldest first.
+        self.has_uplink_orders = True  # False if the latest restore lacked the order of uplinks.
+        self.area_releases = ()  # The releases across ranches, the oldest first.
         self.failed_undos = set()  # Each is the id of such a release, and that of a ranch.
         self.devices = {}
         for index, name in enumerate(COLLAR_NAMES):

@@ -156,7 +156,7 @@ class CountedEscapeWorld(EscapeWorld):
         for ranch in filter(None, (self._ranch, self._former_ranch)):
             for contact in ranch.reconciler.drain_contacts():
                 self.store.write_contact(contact)
-        if self.store.is_escaped:  # This is the owner's poll.
+        if self.store.is_escaped:  # The owner's poll.
             self._ranch.reconciler.record_stored_escapes([uplink.dev_eui], self._ranch.now)
         self._announced_counts.update(self._list_stored_counts())
         self._check_shown_state()

@@ -41,8 +41,8 @@ class Ranch:
         self.now = START
         self.is_overloaded = False
         self.max_report_bytes = 51
-        self.storage_loss = None  # This is the storage loss of the latest `request_payload`.
-        self.claims = []  # These are the claims of every `request_payload`.
+        self.storage_loss = None  # The storage loss of the latest `request_payload`.
+        self.claims = []  # The claims of every `request_payload`.
         self.positions = {}  # The keys are the DevEUIs of the collars that are not at CENTER.
         self.records = {}
         self.frame_counters = {}

@@ -142,7 +142,7 @@ def test_delayed_report_from_before_the_first_fence_is_no_storage_loss(ranch):
     ranch.update_record(collar, assignments=plan)
     while len(collar.flash.stored_moves) < len(plan):
         ranch.exchange_frames(collar)
-    delayed_uplink = ranch.build_uplink(collar)  # This is the only report of the second move.
+    delayed_uplink = ranch.build_uplink(collar)  # The only report of the second move.
     ranch.now = first.activate_at + 1
     ranch.update_record(
         collar, confirmed_version=first.version, confirmed_at=ranch.now, assignments=(second,)

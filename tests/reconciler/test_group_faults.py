@@ -122,7 +122,7 @@ def test_a_change_of_owner_during_a_burst_delays_its_members_by_at_most_one_cycl
     herd.run.advance(changed_s := window.start_ms / 1000 - EPOCH - lead_s)
     assert any(each.uplink_at > EPOCH + changed_s - 5 for each in herd.collars)
     herd.change_owner()
-    herd.run.advance(changed_s + 420)  # This is the limit of a rollout without a fault.
+    herd.run.advance(changed_s + 420)  # The limit of a rollout without a fault.
     assert {each.observation.version for each in herd.collars} == {1}
 
 

@@ -31,7 +31,7 @@ class Rollout:
         self.timeline = []
         self.assigned = {}
         self.sent = []
-        # These are the versions whose previous fence the collar lacked at some uplink.
+        # The versions whose previous fence the collar lacked at some uplink.
         self.missed_handovers = set()
         self.confirmed_version = self.highest_version = 0
 

@@ -20,7 +20,7 @@ from tests.reconciler.harness import Ranch
 from tests.support.fences import KEY, create_paddock
 
 FREQUENCY_HZ = 868_100_000
-MAC_FRAME_S = 2.793472  # This is the airtime of 51 bytes of MAC commands at SF12.
+MAC_FRAME_S = 2.793472  # The airtime of 51 bytes of MAC commands at SF12.
 
 
 class Driver(Ranch):

@@ -64,7 +64,7 @@ def find_violations(cluster):
             outcome = await post_json(cluster.url, token_a, f"/v1/ranches/{ranch_a.ranch_id}/edits", body)
             edit_outcomes[outcome] += 1
             if outcome[0] >= 400:
-                await asyncio.sleep(1)  # This is the value of Retry-After.
+                await asyncio.sleep(1)  # The value of Retry-After.
 
     async def send_release(delay_s):
         await asyncio.sleep(delay_s)

@@ -94,7 +94,7 @@ async def test_a_collar_confirms_and_shows_its_protocol_and_details(collar):
 
 async def test_idle_reports_need_no_downlink_even_after_a_takeover(collar):
     await settle_collar(collar)
-    assert collar.downlink_count <= 3  # These are the fence's fragments.
+    assert collar.downlink_count <= 3  # The fence's fragments.
     collar.downlink_count = 0
     await collar.start_node()
     position = CENTER[0] + 7, CENTER[1] - 3

@@ -17,7 +17,7 @@ from tests.storage.test_airtime import (
     measure_and_send,
 )
 
-IDLE, FULL = 0, 305  # These are frame counts. A full gateway has sent 36 s.
+IDLE, FULL = 0, 305  # Frame counts. A full gateway has sent 36 s.
 
 
 @pytest.mark.parametrize("cause", ["restore", "another tenant"])

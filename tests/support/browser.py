@@ -11,7 +11,7 @@ CHROMIUM_PATH = shutil.which("chromium")
 DESKTOP = {"viewport": {"width": 1280, "height": 800}}
 PHONE = {"viewport": {"width": 390, "height": 780}, "is_mobile": True, "has_touch": True}
 TIMEOUT_MS = 45_000
-# These are fractions of the map's width and height, clear of its controls.
+# Fractions of the map's width and height, clear of its controls.
 CORNERS = [(0.25, 0.2), (0.75, 0.15), (0.85, 0.5), (0.6, 0.72), (0.22, 0.7)]
 
 

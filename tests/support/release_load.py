@@ -5,7 +5,7 @@ import contextlib
 
 from cuesta.cluster.tasks import wait_until
 
-FAILOVER_TIMEOUT_S = 20  # This is the longest failover that the manual states.
+FAILOVER_TIMEOUT_S = 20  # The longest failover that the manual states.
 RANCH_COUNT = 12
 
 

@@ -25,7 +25,7 @@ from cuesta.storage.ranches.transactions import read_ranch
 from cuesta.storage.registration.registration import Registration, register_collars
 
 FLEET_KEY = bytes(range(32))
-START = 1_600_000_000  # This is the initial ranch time.
+START = 1_600_000_000  # The initial ranch time.
 HOUR = 3600
 FARMER = Submission("farmer")
 CONSENT = Regrouping(confirm_fence_removal=True)

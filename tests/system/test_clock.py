@@ -66,7 +66,7 @@ async def test_lockstep_does_not_multiply_latency_and_keeps_clocks_together(cloc
     busy_time_s, idle_time_s = await times_s
     run.cancel()
     assert busy_time_s <= time.monotonic() - started_at
-    assert idle_time_s <= 50  # This is one step.
+    assert idle_time_s <= 50  # One step.
 
 
 async def test_failure_of_a_task_ends_the_run(clock):

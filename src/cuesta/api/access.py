@@ -138,13 +138,13 @@ async def _get_staff_caller(request: Request) -> Access:
     return (await _get_accesses(request))[0]
 
 
-# This is the token's access to the ranch of the request's path.
+# The token's access to the ranch of the request's path.
 Caller = Annotated[Access, Depends(_get_caller)]
-# This is the token's access to the cooperative if it has one, whichever ranch the path names.
+# The token's access to the cooperative if it has one, whichever ranch the path names.
 StaffCaller = Annotated[Access, Depends(_get_staff_caller)]
 # This lists every access of the token. The access to the cooperative comes first.
 Accesses = Annotated[list[Access], Depends(_get_accesses)]
-# These are the rows of `Accesses`. The administrator has none.
+# The rows of `Accesses`. The administrator has none.
 OwnTokens = Annotated[list[tokens.TokenRecord], Depends(_get_tokens)]
 
 

@@ -26,11 +26,11 @@ class RanchView(Struct, frozen=True):
     owner: str
     time: float
     estimates: dict[int, Estimate | None]  # The key is the requested version.
-    gateway_loads: list[GatewayLoad]  # This is filled only if no version was requested.
+    gateway_loads: list[GatewayLoad]  # Filled only if no version was requested.
     # This covers all versions, and is set only `with_completion`.
     completion_time: float | None = None
     trace: DeliveryTrace | None = None  # The trace is set only if it was requested.
-    moved_collar_count: int | None = None  # This is set only during a move between networks.
+    moved_collar_count: int | None = None  # Set only during a move between networks.
     wrong_region_collar_count: int = 0
 
 

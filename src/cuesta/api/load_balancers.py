@@ -30,7 +30,7 @@ _PROBE_REQUEST = b"GET /load-balancer/time HTTP/1.1\r\nHost: load-balancer\r\n\r
 class Stamp(NamedTuple):
     """The header X-Forwarded-At."""
 
-    forwarded_at: float  # This is a time of the load balancer's clock.
+    forwarded_at: float  # A time of the load balancer's clock.
     address: str
 
     @classmethod
@@ -48,7 +48,7 @@ class LoadBalancer:
         if self._url.scheme not in ("http", "https") or not self._url.hostname or not self._url.port:
             raise ValueError(f"CUESTA_LOAD_BALANCER_URLS must list http(s)://HOST:PORT, not {url!r}")
         self.address = self._url.netloc
-        self.is_monitored = True  # This is false from a pause until the next answered probe.
+        self.is_monitored = True  # False from a pause until the next answered probe.
         self._heard_at = -inf
         self._has_failed_probe = False
         self._pause = NO_PAUSE

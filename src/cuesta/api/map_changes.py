@@ -23,7 +23,7 @@ from cuesta.storage.risks.assessments import assess_map_change
 
 class MapRisks(NamedTuple):
     warnings: Sequence[RiskWarning] = ()
-    # These are the warnings about hazards, for each hazard and move.
+    # The warnings about hazards, for each hazard and move.
     conflicts: Sequence[HazardConflict] = ()
 
 

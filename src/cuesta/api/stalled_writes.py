@@ -20,7 +20,7 @@ PAUSE_REASON = "a node or a load balancer was paused"
 
 
 class Arrival(NamedTuple):
-    read_at: float  # This is a value of time.monotonic().
+    read_at: float  # A value of time.monotonic().
     was_paused: bool = False  # It counts as sent before the end of a pause.
     max_wait_s: float = 0.0  # It may be new, or may have waited this long.
 

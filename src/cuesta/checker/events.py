@@ -76,7 +76,7 @@ class EditRequest(_RanchEvent, frozen=True):
     """A farmer's first attempt to save an edit. Every retry has the same key and body."""
 
     idempotency_key: str
-    herd_id: str | None  # This is None for the emergency release of the ranch.
+    herd_id: str | None  # None for the emergency release of the ranch.
     dev_euis: list[str]
     geometry: Geometry
     simulated_s: float
@@ -106,10 +106,10 @@ class EditResponse(_RanchEvent, frozen=True):
     idempotency_key: str
     started_at: float
     simulated_s: float
-    status: int | None  # This is None if no response arrived.
+    status: int | None  # None if no response arrived.
     retry_after_s: float | None = None
     edit: SavedEdit | None = None
-    saved_s: float | None = None  # This is the edit's `created_at`.
+    saved_s: float | None = None  # The edit's `created_at`.
     warnings: tuple[RiskWarning, ...] = ()
 
 
@@ -123,8 +123,8 @@ class OperationsStart(_RanchEvent, frozen=True):
     """All herd edits are saved. From now on one farmer performs operations, one at a time."""
 
     shapes: dict[str, Geometry]
-    change_ids: list[str]  # These are the ids of all changes so far.
-    version: int  # This is the highest version of any edit so far.
+    change_ids: list[str]  # The ids of all changes so far.
+    version: int  # The highest version of any edit so far.
 
 
 class OperationResponse(_RanchEvent, frozen=True):
@@ -168,7 +168,7 @@ class Enforcement(_RanchEvent, frozen=True):
     dev_eui: str
     version: int
     geometry: Geometry
-    open_geometries: tuple[Geometry, ...] = ()  # These are the earlier fences that a handover keeps open.
+    open_geometries: tuple[Geometry, ...] = ()  # The earlier fences that a handover keeps open.
     simulated_s: float = 0.0
     is_correction: bool = False
 
@@ -236,7 +236,7 @@ class WebhookResponse(_RanchEvent, frozen=True):
     dev_eui: str
     kind: str
     status: int | None
-    confirmed_version: int = 0  # This is the version that the payload acknowledges as enforced.
+    confirmed_version: int = 0  # The version that the payload acknowledges as enforced.
 
 
 class StatusRead(_RanchEvent, frozen=True):
@@ -266,7 +266,7 @@ class Frame(NamedTuple):
     spreading_factor: int
     bandwidth_hz: int
     phy_payload_bytes: int
-    # This is false for a join accept, MAC commands alone, or another service's payload.
+    # False for a join accept, MAC commands alone, or another service's payload.
     is_from_backend: bool
 
 
@@ -294,8 +294,8 @@ class RadioLog(_RanchEvent, frozen=True):
     """The radio use of one collar whose firmware has groups. Three lists have one element per uplink."""
 
     dev_eui: str
-    max_unicast_bytes: int  # This is the size that the collar announces.
-    start_times_ms: list[int]  # These are simulated times, without the error of the collar's clock.
+    max_unicast_bytes: int  # The size that the collar announces.
+    start_times_ms: list[int]  # Simulated times, without the error of the collar's clock.
     listen_delays_ms: list[int]  # Each delay runs from the end of an uplink to its last window.
     flags: list[int]  # Each value is a combination of UplinkFlag bits.
     fragments: list[ReceivedFragment]
@@ -312,7 +312,7 @@ class WelfareReport(_RanchEvent, frozen=True):
     dev_eui: str
     simulated_s: float  # The collar built the report at this time.
     is_accepted: bool
-    counts: Counts | None = None  # These are the collar's own, since its first boot.
+    counts: Counts | None = None  # The collar's own, since its first boot.
     is_motionless: bool = False
     is_pulse_limit_reached: bool = False
 

@@ -21,7 +21,7 @@ from cuesta.checker.polygons import compute_fingerprint
 class EditHistory:
     request: events.EditRequest
     responses: list[events.EditResponse] = field(default_factory=list)
-    # This is the first response that returned an id and a version.
+    # The first response that returned an id and a version.
     success: events.EditResponse | None = None
 
     @property

@@ -95,7 +95,7 @@ def check_intent(ranch: RanchHistory) -> Iterator[Violation]:
 
 class _Replay:
     def __init__(self, ranch: RanchHistory) -> None:
-        self.evidence: list[Event] = []  # These are the events that are being compared.
+        self.evidence: list[Event] = []  # The events that are being compared.
         self._ranch = ranch
         self._collars = {dev_eui: each for dev_eui, each in ranch.collars.items() if each.retired_at == inf}
         self._assignments = AssignmentLog()

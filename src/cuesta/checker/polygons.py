@@ -15,7 +15,7 @@ _SNAP_TOLERANCE_DEGREES = 1e-5  # The API promises to move no coordinate further
 # The unit is a hundredth of the collars' grid, so it absorbs only floating-point rounding.
 _UNITS_PER_DEGREE = 10**7
 _UNITS_PER_TURN = 360 * _UNITS_PER_DEGREE
-_COVER_TOLERANCE_UNITS = 300  # This is about 3 m.
+_COVER_TOLERANCE_UNITS = 300  # About 3 m.
 
 _Ring = list[tuple[int, int]]
 _Parameters = ParamSpec("_Parameters")

@@ -8,7 +8,7 @@ from cuesta.checker.events import PositionReport, TrackListing, Violation
 from cuesta.checker.index import RanchHistory
 from cuesta.checker.welfare import CLOCK_TOLERANCE_S, MAX_TRANSMISSION_S
 
-_TOLERANCE_DEG = 1e-7  # This is a hundredth of a unit of the collars' grid.
+_TOLERANCE_DEG = 1e-7  # A hundredth of a unit of the collars' grid.
 
 
 def check_tracks(ranch: RanchHistory) -> Iterator[Violation]:

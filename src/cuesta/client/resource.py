@@ -20,7 +20,7 @@ class Resource:
     path: str
     # These parameters are added to the query of every write.
     write_query: Mapping[str, object] = field(default_factory=dict)
-    headers: Mapping[str, str] = field(default_factory=dict)  # These are added by `get` and `write`.
+    headers: Mapping[str, str] = field(default_factory=dict)  # Added by `get` and `write`.
 
     def __truediv__(self, segment: str) -> "Resource":
         return self.select_child(segment)

@@ -99,7 +99,7 @@ class Attempt:
 
     request: Request
     base_url: str
-    started_at: float  # This is a value of time.monotonic().
+    started_at: float  # A value of time.monotonic().
     finished_at: float
     status: int | None = None
     body: bytes = b""

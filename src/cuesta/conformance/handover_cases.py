@@ -16,7 +16,7 @@ def _create_paddock(index: int, origin: Point = CENTER) -> Fence:
 
 
 _FIRST, _SECOND, _THIRD = map(_create_paddock, range(3))
-_REDRAWN = Fence((create_rectangle(200, -100, 400, 0),))  # This is the southern half of `_SECOND`.
+_REDRAWN = Fence((create_rectangle(200, -100, 400, 0),))  # The southern half of `_SECOND`.
 
 
 def _start_handover(script: Script, old: Fence = _FIRST, new: Fence = _SECOND) -> None:

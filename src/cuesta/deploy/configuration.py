@@ -15,7 +15,7 @@ _templates = jinja2.Environment(
     keep_trailing_newline=True,
 )
 
-REPLICATED_NODE_COUNT = 3  # This is the smallest etcd cluster that survives the loss of a member.
+REPLICATED_NODE_COUNT = 3  # The smallest etcd cluster that survives the loss of a member.
 # With both standbys eligible, Patroni promotes the one with more WAL, so no commit waits for a rewind.
 SYNCHRONOUS_NODE_COUNT = 2
 # With less free space, a database node neither takes over from another nor replaces its data.

@@ -45,7 +45,7 @@ class ProcessTree:
             if not name.startswith(EXCLUDED_VARIABLE_PREFIXES)
         }
         local_socket, remote_socket = socket.socketpair()
-        # This is not an asyncio subprocess, because its transport would kill the reaper when the event loop
+        # Not an asyncio subprocess, because its transport would kill the reaper when the event loop
         # closes.
         with remote_socket:
             self._reaper = subprocess.Popen(

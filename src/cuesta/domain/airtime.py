@@ -26,7 +26,7 @@ class AirtimeReport(Struct, frozen=True):
     """What one node has charged to one sub-band of one gateway, and the lease that it requests."""
 
     gateway_id: str
-    sub_band_hz: int  # This is the lower edge of the sub-band.
+    sub_band_hz: int  # The lower edge of the sub-band.
     now: float
     limit_s: float  # This limit applies to the charges and leases of all nodes together.
     charges: list[Charge]
@@ -46,7 +46,7 @@ class ProcessAirtime(Struct, frozen=True):
 
 class AirtimeGrant(Struct, frozen=True):
     lease_s: float  # The lease includes `held_lease_s`.
-    other_charges: list[Charge]  # These are the spent charges and the leases of all other processes.
+    other_charges: list[Charge]  # The spent charges and the leases of all other processes.
     other_assumed_charges: list[Charge] = []
     lost_at: float = -inf  # A restore has lost the charges and leases from before this time.
 

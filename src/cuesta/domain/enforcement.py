@@ -71,7 +71,7 @@ def find_latest_deactivations(
     enforced: dict[int, set[Fence]] = {}
     confirmed_version = 0
     for version in versions:
-        new = possible_versions.get(version)  # This is None for a version of another ranch.
+        new = possible_versions.get(version)  # None for a version of another ranch.
         if new and new.handover.is_correction:  # It can close any of the open fences and keep an older one.
             enforced = {each: set() for each in enforced}
         if version in confirmed_times:

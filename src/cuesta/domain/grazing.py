@@ -64,7 +64,7 @@ def iterate_stays(
 
 def attribute_transits(stays: Sequence[Stay]) -> list[Stay]:
     """Give each transit the land from which its herd came, if it had any. `stays` are in time order."""
-    origins: dict[tuple[str, float], Stay] = {}  # This is the largest stay of a herd that ends at a time.
+    origins: dict[tuple[str, float], Stay] = {}  # The largest stay of a herd that ends at a time.
     result = []
     for stay in stays:
         origin = origins.get((stay.herd_key, stay.started_at))

@@ -19,7 +19,7 @@ from cuesta.protocol.fence import MAX_PREDECESSOR_COUNT, Fence
 
 class Handover(NamedTuple):
     predecessors: tuple[Fence, ...] = ()
-    # This is the predecessor from which the animals are expected to come. It is None if their fence does not
+    # The predecessor from which the animals are expected to come. It is None if their fence does not
     # join, in which case `predecessors` serves only collars that have missed a move.
     previous_fence: Fence | None = None
     is_correction: bool = False
@@ -33,7 +33,7 @@ class Handover(NamedTuple):
 class VersionFence(NamedTuple):
     fence: Fence
     handover: Handover
-    requested_handover: bool | None  # This is the handover that the edit requested.
+    requested_handover: bool | None  # The handover that the edit requested.
     urgent: bool
     kind: str
     is_reissue: bool
@@ -47,13 +47,13 @@ class _Origins:
     is_due: bool = False
     # If `is_due`, this counts the animals by their present fence.
     enforced: Counter[Fence] = field(default_factory=Counter)
-    # These are the preceding versions in the plan of each cohort.
+    # The preceding versions in the plan of each cohort.
     preceding_versions: list[int] = field(default_factory=list)
-    # These are the fences of the due or stored moves that the version supersedes.
+    # The fences of the due or stored moves that the version supersedes.
     replaced: list[Fence] = field(default_factory=list)
     # These fences are active or open now, or will be before the version ends.
     held: list[Fence] = field(default_factory=list)
-    # These are the fences of earlier steps of the plan, the latest first.
+    # The fences of earlier steps of the plan, the latest first.
     earlier: list[Fence] = field(default_factory=list)
 
 

@@ -16,7 +16,7 @@ from cuesta.protocol.handover import MAX_OPEN_FENCE_COUNT
 class Transition(NamedTuple):
     """A change of a collar's active fence from `origin` to `fence`."""
 
-    activate_at: float  # This is 0 if the time has come.
+    activate_at: float  # 0 if the time has come.
     origin: Fence
     fence: Fence
     requests_handover: bool
@@ -29,20 +29,20 @@ class Holding(NamedTuple):
     handover is certain only from `active`, and only with evidence for `has_entered`.
     """
 
-    # This is the fence of the highest version that the collar has confirmed or reported as active.
+    # The fence of the highest version that the collar has confirmed or reported as active.
     active: Fence = NO_FENCE
     open_fences: tuple[Fence, ...] = ()  # The newest fence is first. A report gives only their number.
-    # These are the higher versions that the collar can have received, including dropped ones, in ascending
+    # The higher versions that the collar can have received, including dropped ones, in ascending
     # order. The origin of each is the fence that preceded it in the plan for which it was issued.
     moves: tuple[Transition, ...] = ()
-    # This is NO_CAPABILITIES for protocol 1, and None until the collar's first contact is saved.
+    # NO_CAPABILITIES for protocol 1, and None until the collar's first contact is saved.
     capabilities: Capabilities | None = None
-    # This is false if `active` is not known to be entered, is lost, or is replaced by an unknown version.
+    # False if `active` is not known to be entered, is lost, or is replaced by an unknown version.
     has_entered: bool = True
     # If this is false, the collar has received nothing: no downlink precedes the first saved contact, and no
     # restore can have lost that contact.
     is_heard: bool = False
-    # These are the fences of a former ranch. No version names them, because its proof would disclose them.
+    # The fences of a former ranch. No version names them, because its proof would disclose them.
     foreign_fences: frozenset[Fence] = frozenset()
     # This pairs each of `unconfirmed` with the time from which its highest version applies.
     start_times: tuple[tuple[Fence, float], ...] = ()

@@ -36,7 +36,7 @@ class Predecessor(NamedTuple):
 
     version: int
     move_key: int
-    # This is the pending version that the new one reissues, whose handover still holds if it followed the
+    # The pending version that the new one reissues, whose handover still holds if it followed the
     # same move.
     reissued_version: int | None
 
@@ -60,7 +60,7 @@ class IssuedCohort:
     edit_ids: Sequence[str]  # There is one id for each step, including the steps beyond `schedule`.
     collar_count: int
     changed_dev_euis: list[str]  # These collars had another cohort or other versions.
-    has_new_due_version: bool  # This is true if the due version is new for any collar of the cohort.
+    has_new_due_version: bool  # True if the due version is new for any collar of the cohort.
     new_versions: list[NewVersion]
     withdrawn_versions: list[int]
 

@@ -9,10 +9,10 @@ from cuesta.protocol.fence import Fence, Point, add_points, convert_to_degrees, 
 
 MIN_OPENING_WIDTH_M = 20.0  # With 5 m of GPS error, an animal in the middle has 2 sigma on each side.
 MAX_GAP_M = 2.0  # Collars bridge a gap of this width between two drawings of one boundary.
-ENTRY_DEPTH_M = 20.0  # This is just beyond a collar's farthest probe.
+ENTRY_DEPTH_M = 20.0  # Just beyond a collar's farthest probe.
 
 _METRES_PER_UNIT = 1.112
-_MAX_GAP_UNITS = 20  # This is at least MAX_GAP_M, up to 84 degrees of latitude.
+_MAX_GAP_UNITS = 20  # At least MAX_GAP_M, up to 84 degrees of latitude.
 
 
 @lru_cache(4096)

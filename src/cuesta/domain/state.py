@@ -28,14 +28,14 @@ EditKind = Literal["fence", "removal", "undo", "cancellation", "transit", "rejoi
 @dataclass(frozen=True, kw_only=True)
 class EditDraft:
     kind: EditKind
-    fence: Fence = NO_FENCE  # This is the fence after snapping to the grid.
-    submitted_geometry: Any = None  # This is a JSON value.
+    fence: Fence = NO_FENCE  # The fence after snapping to the grid.
+    submitted_geometry: Any = None  # A JSON value.
     activate_at: int | None = None
     urgent: bool = False
     handover: bool | None = None  # None selects the default.
-    warnings: Sequence[Any] = ()  # These are JSON values.
+    warnings: Sequence[Any] = ()  # JSON values.
     paddock_name: str | None = None
-    paddock_id: str | None = None  # This is the paddock whose outline the fence copied.
+    paddock_id: str | None = None  # The paddock whose outline the fence copied.
     reverted_edit_id: str | None = None
 
 
@@ -59,7 +59,7 @@ class Herd:
     herd_id: str
     moves: Timeline = ()
     version: int = 0
-    # These are the herds from which this herd's timeline descends, the nearest first.
+    # The herds from which this herd's timeline descends, the nearest first.
     source_keys: Sequence[str] = ()
 
     def find_part(self, patch: Patch) -> tuple[str, TimelinePatch]:
@@ -74,14 +74,14 @@ class Herd:
         return self.key, TimelinePatch(frozenset())
 
 
-NO_HERD = Herd("", "")  # This is the herd of collars that are not in service.
+NO_HERD = Herd("", "")  # The herd of collars that are not in service.
 
 
 @dataclass(frozen=True)
 class Cohort:
     """Collars of one herd with the same individual moves and the same schedule."""
 
-    cohort_id: str | None  # This is the collars' stored cohort, or None if they are entering service.
+    cohort_id: str | None  # The collars' stored cohort, or None if they are entering service.
     herd_key: str
     dev_euis: frozenset[str]
     schedule: Schedule
@@ -99,14 +99,14 @@ class HerdNotFoundError(NotFoundError):
 class PlanState:
     """Contains all cohorts of each herd that it contains."""
 
-    change_id: str  # This is a new UUID, from which the ids of new objects are derived.
+    change_id: str  # A new UUID, from which the ids of new objects are derived.
     now: float
     last_version: int
     herds: Mapping[str, Herd]  # The key is `Herd.key`.
     cohorts: Sequence[Cohort]
     new_edits: tuple[NewEdit, ...] = ()
     edit_copies: tuple[EditCopy, ...] = ()
-    # These are the fences that collars which are entering service have from an earlier use, by DevEUI.
+    # The fences that collars which are entering service have from an earlier use, by DevEUI.
     former_moves: Mapping[str, Move] = field(default_factory=dict)
     # This maps the DevEUI of a replacement collar to that of the collar which it replaces.
     replaced_dev_euis: Mapping[str, str] = field(default_factory=dict)

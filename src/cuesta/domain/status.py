@@ -10,7 +10,7 @@ from cuesta.domain.schedules import MAX_VERSION_LEAD
 
 SILENCE_S = 1800  # Six idle reports in a row were missed.
 NO_FIX_TIMEOUT_S = 900  # A collar enforces nothing without a valid fix, but single fixes often fail.
-EARLY_ACTIVATION_S = 30  # This is well above the disagreement of two nodes' clocks.
+EARLY_ACTIVATION_S = 30  # Well above the disagreement of two nodes' clocks.
 # This spans two idle reports, so that a delayed uplink is not taken for a slow clock.
 LATE_ACTIVATION_S = 600
 
@@ -39,14 +39,14 @@ class CollarFacts(NamedTuple):
     confirmed_version: int
     stored_version: int
     unknown_version: int  # The collar reported this version, but it was never assigned. 0 means none.
-    version_floor: int  # This is the highest version that a restore can have lost, or 0 without a restore.
+    version_floor: int  # The highest version that a restore can have lost, or 0 without a restore.
     is_heard: bool
     is_silent: bool
     condition: CollarFlag | None
     has_lost_storage: bool
     has_wrong_clock: bool
     lacks_valid_time: bool = False
-    # This is true if the collar reports a version below its confirmed version.
+    # True if the collar reports a version below its confirmed version.
     reports_older_version: bool = False
     awaits_report: bool = False  # The collar has not reported all that it holds since a restore.
     is_contradicted: bool = False  # A report that is newer than its receipt names another active version.
@@ -79,9 +79,9 @@ class CollarFacts(NamedTuple):
 class AnimalFacts(NamedTuple):
     """What a collar's latest report says about its animal."""
 
-    reported_version: int | None  # This is None if no report is as recent as the collar's latest receipt.
+    reported_version: int | None  # None if no report is as recent as the collar's latest receipt.
     is_escaped: bool
-    is_contained: bool  # This is false while it is unknown whether an earlier fence is open.
+    is_contained: bool  # False while it is unknown whether an earlier fence is open.
     has_open_fence: bool
     is_unenforced: bool  # The collar has no fence, or does not enforce the one that it has.
 

@@ -38,7 +38,7 @@ class Move(Struct, frozen=True, omit_defaults=True, gc=False):
     fence_digest: str = ""  # The digest is empty if the move has no fence.
     is_scheduled: bool = False
     is_oldest: bool = False  # If this is true, the moves before this one are no longer stored.
-    original_edit_id: str = ""  # This is set if `edit_id` is a later edit that assigned the same move again.
+    original_edit_id: str = ""  # Set if `edit_id` is a later edit that assigned the same move again.
     transit: Transit | None = None
     partner_key: int = 0  # If a plan saved this part of a transit move, this is the key of the other part.
     release_id: str | None = None  # This identifies the change that released the ranch.

@@ -28,7 +28,7 @@ class ObservedRanch(Struct, frozen=True):
     name: str
     herds: list[ObservedHerd]
     link_counts: LinkCounts
-    settings: DeliverySettings | None = None  # These are of its network. None stands for the default one.
+    settings: DeliverySettings | None = None  # The settings of its network. None stands for the default one.
 
 
 class ObservedGateway(Struct, frozen=True):

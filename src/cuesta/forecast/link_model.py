@@ -16,7 +16,7 @@ from cuesta.reconciler.links.survey import LinkCounts
 from cuesta.simulator.scenario import RadioSettings
 from cuesta.simulator.world.projection import Projection
 
-HERD_RADIUS_M = 200.0  # This is the mean distance of a herd's animals from a gateway at its centre.
+HERD_RADIUS_M = 200.0  # The mean distance of a herd's animals from a gateway at its centre.
 
 _MIN_FRAME_COUNT = 50  # With fewer frames, the simulator's defaults apply.
 _UNCENSORED_FRACTION = 0.85
@@ -28,7 +28,7 @@ _EXPONENT_RANGE = 2.0, 4.5
 
 class HerdLinks(NamedTuple):
     mean_losses_db: dict[str, float]  # The keys are the ids of the gateways that have heard the herd.
-    shadowing_sigma_db: float  # This is the standard deviation between the herd's collars.
+    shadowing_sigma_db: float  # The standard deviation between the herd's collars.
 
 
 def estimate_fading(radio: RadioSettings, counts: LinkCounts) -> RadioSettings:

@@ -11,7 +11,7 @@ import psutil
 
 LENGTH_BYTES = 8  # Each message of either direction starts with its length.
 _IDLE_TIMEOUT_S = 10.0
-_MEMORY_BYTES_PER_PROCESS = 400 * 2**20  # This is about three times what a typical cell needs.
+_MEMORY_BYTES_PER_PROCESS = 400 * 2**20  # About three times what a typical cell needs.
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 

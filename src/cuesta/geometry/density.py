@@ -13,7 +13,7 @@ from cuesta.geometry.projection import MEAN_EARTH_RADIUS_M, wrap_longitude
 from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE
 
 MAX_CELL_COUNT = 2000
-_MIN_CELL_HEIGHT = 18  # This is 20 m in grid units. Smaller cells would show the GPS error.
+_MIN_CELL_HEIGHT = 18  # 20 m in grid units. Smaller cells would show the GPS error.
 _METRES_PER_UNIT = math.radians(MEAN_EARTH_RADIUS_M) / GRID_UNITS_PER_DEGREE
 _ROW_COUNT = 2**24  # This exceeds the number of rows between the poles.
 

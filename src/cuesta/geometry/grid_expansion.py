@@ -22,7 +22,7 @@ from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE, Fence
 _OFFSETS = np.array([(x, y) for x in (0, -1, 1) for y in (0, -1, 1)], float)
 MAX_PASS_COUNT = 16
 OUTLINE_MARGIN_DEG = 1e-10
-# These are the first and last step, as multiples of the mean gap between the fence and the boundary.
+# The first and last step, as multiples of the mean gap between the fence and the boundary.
 INITIAL_STEP_RATIO = 1
 FINAL_STEP_RATIO = 0.1
 STEP_DECAY = 0.5

@@ -21,8 +21,8 @@ from cuesta.geometry.projection import (
 )
 from cuesta.protocol.fence import Fence
 
-HAZARD_MARGIN_M = 5  # This is about a collar's position error.
-# This is the largest tolerance for GPS error, in a handover into or out of the fence.
+HAZARD_MARGIN_M = 5  # About a collar's position error.
+# The largest tolerance for GPS error, in a handover into or out of the fence.
 HANDOVER_HAZARD_MARGIN_M = 32
 
 _CACHED_FENCE_COUNT = 2048
@@ -36,7 +36,7 @@ class HazardHit(NamedTuple):
 
 class FenceHazards(NamedTuple):
     overlapping: Sequence[HazardHit] = ()  # These hazards are in the fence, or within HAZARD_MARGIN_M of it.
-    # These are the other hazards within HANDOVER_HAZARD_MARGIN_M of the fence's outer boundary.
+    # The other hazards within HANDOVER_HAZARD_MARGIN_M of the fence's outer boundary.
     nearby: Sequence[HazardHit] = ()
 
 

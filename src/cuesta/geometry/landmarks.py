@@ -23,7 +23,7 @@ from cuesta.geometry.projection import unwrap_longitudes
 @dataclass(frozen=True, slots=True)
 class Landmark:
     name: str
-    geometry: dict[str, Any]  # This is a result of parse_landmark_geometry.
+    geometry: dict[str, Any]  # A result of parse_landmark_geometry.
 
     def build_shape(self) -> BaseGeometry:
         """Return the geometry with continuous longitudes, without validating it again on every edit."""

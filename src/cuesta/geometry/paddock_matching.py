@@ -20,7 +20,7 @@ from cuesta.geometry.polygons import build_fence_polygon, measure_polygon_area_h
 from cuesta.geometry.projection import LocalProjection
 from cuesta.protocol.fence import Fence
 
-MIN_REDRAW_OVERLAP = 0.6  # This is the area of the intersection of two outlines, over that of their union.
+MIN_REDRAW_OVERLAP = 0.6  # The area of the intersection of two outlines, over that of their union.
 MIN_PART_FRACTION = 0.9  # A fence with this much of its area in a paddock of the map is a part of it.
 MIN_GRAZED_FRACTION = 0.25  # A fence that has this much of another paddock's area ends its rest.
 

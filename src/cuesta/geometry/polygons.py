@@ -36,11 +36,11 @@ from cuesta.protocol.fence import (
     snap_point,
 )
 
-# This is larger than any cattle station, so a larger extent means a mistyped corner.
+# Larger than any cattle station, so a larger extent means a mistyped corner.
 MAX_EXTENT_KM = 500
 # The protocol needs less than 180 degrees after snapping. Only a fence beside a pole comes close.
 MAX_LONGITUDE_SPAN_DEG = 179
-# This is the area divided by the perimeter, in grid units, of a sliver triangle that is half a grid unit
+# The area divided by the perimeter, in grid units, of a sliver triangle that is half a grid unit
 # high.
 MIN_RING_THICKNESS = 0.125
 # An overlap or gap below this area is floating-point error along a shared edge.

@@ -9,14 +9,14 @@ from cuesta.integrations.findings import Finding
 from cuesta.lorawan.regions import RegionName
 
 MANAGEMENT_TIMEOUT_S = 30.0
-PAGE_SIZE = 1000  # This is the largest page size that The Things Stack accepts.
+PAGE_SIZE = 1000  # The largest page size that The Things Stack accepts.
 
 
 class ServerAccess(NamedTuple):
     dialect: Dialect
     url: str
     key: str
-    broker_url: str | None = None  # This is the URL of ChirpStack's MQTT broker, for group frames.
+    broker_url: str | None = None  # The URL of ChirpStack's MQTT broker, for group frames.
 
 
 class Device(NamedTuple):

@@ -21,7 +21,7 @@ Priority = Literal["LOWEST", "LOW", "BELOW_NORMAL", "NORMAL", "ABOVE_NORMAL", "H
 HOUR_S = 3600.0
 MINUTE_S = 60.0
 
-# This is the fraction of the hourly allowance up to which The Things Stack schedules a downlink of each
+# The fraction of the hourly allowance up to which The Things Stack schedules a downlink of each
 # priority.
 PRIORITY_CEILINGS: dict[Priority, float] = {
     "LOWEST": 0.6,
@@ -93,7 +93,7 @@ class TransmitBudget:
         self._account_type = _OffTimeAccount if model == "off_time" else _SlidingHourAccount
         self._max_per_minute = max_per_minute
         self._accounts: dict[SubBand, _SlidingHourAccount] = {}
-        # These are the sorted expiry times of the latest `max_per_minute` frames.
+        # The sorted expiry times of the latest `max_per_minute` frames.
         self._minute_expiry_times_s: list[float] = []
 
     def set_max_per_minute(self, max_per_minute: int) -> None:

@@ -26,7 +26,7 @@ class Reception(Struct, gc=False, array_like=True, omit_defaults=True):
     rssi_dbm: float
     snr_db: float
     rank: PathRank = PathRank.NORMAL
-    location: Location | None = None  # This is the location of the gateway.
+    location: Location | None = None  # The location of the gateway.
     has_gps_time: bool = False  # The gateway then accepts an absolute time, which may still be inexact.
     # This value is derived. RSSI measures signal plus noise, and this omits the noise to within 1 dB.
     signal_dbm: float = 0.0
@@ -66,7 +66,7 @@ class _DownlinkEvent(Struct, frozen=True, gc=False, tag=True, array_like=True, k
 
     port: int | None = None
     has_foreign_id: bool = False
-    # This is the id of the backend's QueueUpdate, where the server returns it.
+    # The id of the backend's QueueUpdate, where the server returns it.
     downlink_id: int | None = None
 
     def is_own(self, own_port: int) -> bool:

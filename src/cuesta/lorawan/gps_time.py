@@ -1,6 +1,6 @@
 """Converts between Unix time and GPS time, in which gateways schedule transmissions."""
 
-_GPS_EPOCH_UNIX_S = 315_964_800  # This is 6 January 1980.
+_GPS_EPOCH_UNIX_S = 315_964_800  # 6 January 1980.
 _LEAP_SECOND_COUNT = 18  # This counts the leap seconds since the GPS epoch. The last was at the end of 2016.
 
 

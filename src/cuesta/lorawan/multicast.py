@@ -25,7 +25,7 @@ MIN_LEAD_TIME_S = 3.0
 class MulticastSession(Struct, frozen=True):
     """Sessions may share an address and keys, and differ in `channel`."""
 
-    queue_address: str  # This is the queue address of any member's uplinks. It identifies the application.
+    queue_address: str  # The queue address of any member's uplinks. It identifies the application.
     address: int
     network_key: bytes
     application_key: bytes
@@ -50,7 +50,7 @@ class MulticastFrame(Struct, frozen=True):
     frame_counter: int
     port: int
     payload: bytes
-    transmit_at: float  # This is the Unix time of the start of the preamble. Gateways resolve milliseconds.
+    transmit_at: float  # The Unix time of the start of the preamble. Gateways resolve milliseconds.
     gateway_ids: tuple[str, ...]
     # A failure event returns these two. The DevEUI is a member's, and routes the event to the ranch's owner.
     downlink_id: int = 0

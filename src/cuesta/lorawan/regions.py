@@ -16,9 +16,9 @@ from cuesta.lorawan.airtime import DataRate
 RegionName = Literal["EU868", "US915", "AU915", "AS923-1", "AS923-1-DWELL"]
 
 RX2_OFFSET_S = 1.0  # RX2 opens this long after RX1.
-JOIN_ACCEPT_DELAY_S = 5.0  # This is the RX1 delay of a join accept, in every region.
+JOIN_ACCEPT_DELAY_S = 5.0  # The RX1 delay of a join accept, in every region.
 UPLINK_CHANNEL_SPACING_HZ = 200_000
-# This is the lowest limit of any data rate in any region, that of SF10 under the dwell time limit.
+# The lowest limit of any data rate in any region, that of SF10 under the dwell time limit.
 MIN_PAYLOAD_LIMIT_BYTES = 11
 MAX_MAC_COMMAND_BYTES = 15  # MAC commands take up to this much of a frame that also has a payload.
 _US915_MAX_EIRP_DBM = 30.0
@@ -41,7 +41,7 @@ class Channel(NamedTuple):
 class Region(Struct, frozen=True):
     name: RegionName
     uplink_frequencies_hz: tuple[int, ...]  # A network with N channels uses the first N.
-    rx1_frequencies_hz: tuple[int, ...]  # This is empty if RX1 uses the uplink's channel.
+    rx1_frequencies_hz: tuple[int, ...]  # Empty if RX1 uses the uplink's channel.
     rx2_frequency_hz: int
     downlink_bandwidth_hz: int
     uplink_data_rates: tuple[DataRate, ...]  # The position in this tuple is the data rate index.
@@ -135,7 +135,7 @@ US915 = Region(
     uplink_payload_limits=_DWELL_LIMITS,
     downlink_payload_limits=_WIDEBAND_LIMITS,
     uplink_dwell_time_s=0.4,
-    device_eirp_dbm=20.0,  # This is typical of battery-powered devices. The legal limit is 30 dBm.
+    device_eirp_dbm=20.0,  # Typical of battery-powered devices. The legal limit is 30 dBm.
     sub_bands=(SubBand(902_000_000, 928_000_000, 1.0, 21.0),),
     uplink_range_hz=range(902_000_000, 915_000_000),
 )

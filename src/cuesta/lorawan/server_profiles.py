@@ -15,7 +15,7 @@ class ServerProfile(NamedTuple):
     # in turn.
     selects_window: bool
     enforces_duty_cycle: bool  # This describes the server's default configuration.
-    # This is true if the server can delete an item without affecting the items of other services.
+    # True if the server can delete an item without affecting the items of other services.
     can_delete_items: bool
     can_expire_items: bool
     has_downlink_counters: bool  # An application can read them, and so count frames that no event reports.

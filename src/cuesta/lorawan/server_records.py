@@ -17,7 +17,7 @@ class DownlinkCounters(Struct, frozen=True, gc=False):
 
     network: int
     application: int
-    session_id: str = ""  # This is that of the session's uplinks, or empty if it is unknown.
+    session_id: str = ""  # The id in the session's uplinks, or empty if it is unknown.
 
     @property
     def total(self) -> int:
@@ -43,7 +43,7 @@ class LoggedDownlink(Struct):
     gateway_id: str
     channel: Channel
     payload_bytes: int  # The size includes MAC commands.
-    uplink_counter: int = -1  # This is the frame counter of the uplink that the downlink answered.
+    uplink_counter: int = -1  # The frame counter of the uplink that the downlink answered.
     counter: int = -1
     port: int = 0
 

@@ -17,7 +17,7 @@ from cuesta.network.origin import DEADLINE_CHECK_INTERVAL_S, Origin
 
 MAX_ATTEMPT_COUNT = 3
 _MESSAGE_PREFIX_BYTES = 5  # The prefix is a compression flag, which is 0, and the length.
-_EMPTY_HEADER_TABLE = b"\x20"  # This is an HPACK dynamic table size update to 0.
+_EMPTY_HEADER_TABLE = b"\x20"  # An HPACK dynamic table size update to 0.
 _UNKNOWN = 2
 # This maps a proxy's HTTP status to a gRPC code as in gRPC's http-grpc-status-mapping.md, except that 429 is
 # RESOURCE_EXHAUSTED.

@@ -19,7 +19,7 @@ from msgspec import Struct
 
 from cuesta.network.origin import DEADLINE_CHECK_INTERVAL_S, Origin
 
-IDLE_TIMEOUT_S = 50.0  # This is below the usual 60 s of proxies, so that this side closes first.
+IDLE_TIMEOUT_S = 50.0  # Below the usual 60 s of proxies, so that this side closes first.
 MAX_RESPONSE_BYTES = 16 * 2**20
 _MIN_FINAL_STATUS = HTTPStatus.OK.value
 

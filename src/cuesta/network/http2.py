@@ -61,7 +61,7 @@ class Http2Connection(asyncio.Protocol):
 
     def __init__(self, on_change: Callable[[list[Exchange]], None]) -> None:
         self.is_usable = True
-        # This is set when the server's settings arrive or the connection ends.
+        # Set when the server's settings arrive or the connection ends.
         self.handshake_ended = asyncio.Event()
         self.exchanges: dict[int, Exchange] = {}  # The key is the stream id.
         self._on_change = on_change

@@ -24,7 +24,7 @@ class NotifiedEvent(Struct, frozen=True, omit_defaults=True):
 
 
 class Notification(Struct, frozen=True, omit_defaults=True):
-    ranch_id: str | None  # This is None for the whole cooperative, whose `ranch_name` is empty.
+    ranch_id: str | None  # None for the whole cooperative, whose `ranch_name` is empty.
     ranch_name: str
     time_zone: str
     events: list[NotifiedEvent]  # A test notification has no events.

@@ -19,7 +19,7 @@ from cuesta.notifications.wording import Message, compose_message
 if TYPE_CHECKING:
     from apprise import NotifyBase
 
-# These are the recipient labels, by key, of a URL that names no recipient.
+# The recipient labels, by key, of a URL that names no recipient.
 SINGLE_RECIPIENT = {"all": ""}
 
 # Apprise has no interface for the recipients of a URL. Its plugins keep them in these lists.

@@ -18,7 +18,7 @@ from cuesta.notifications.errors import DeliveryError, InvalidDestinationError, 
 from cuesta.notifications.model import Notification
 
 SERVICE_NAME = "Signed webhook"
-MAX_BODY_BYTES = 2**16  # This is below the default limits of common web servers and frameworks.
+MAX_BODY_BYTES = 2**16  # Below the default limits of common web servers and frameworks.
 
 _SECRET_PREFIX = "whsec_"
 

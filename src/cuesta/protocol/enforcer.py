@@ -13,7 +13,7 @@ MIN_RUN_DURATION_S = 60  # The errors of fixes that are seconds apart are not in
 
 class Enforcer:
     def __init__(self) -> None:
-        self.containment = Containment.NOT_ENTERED  # This is the containment of the latest fix.
+        self.containment = Containment.NOT_ENTERED  # The containment of the latest fix.
         self.fix_error_m = handover.MIN_FIX_ERROR_M  # The GPS receiver sets its estimate before a fix.
         self._runs: dict[int, tuple[int, float]] = {}  # Fix count and start time, by ring index.
 

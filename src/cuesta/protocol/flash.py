@@ -17,7 +17,7 @@ class Flash:
     library: tuple[Fence, ...] = ()  # The most recently accepted fence is first.
     # The newest fence is first. The tuple is empty except during a handover.
     open_fences: tuple[OpenFence, ...] = ()
-    # These are the armed zones of the active fence during a handover.
+    # The armed zones of the active fence during a handover.
     armed_zones: frozenset[int] = frozenset()
 
     @property

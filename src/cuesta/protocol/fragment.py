@@ -69,7 +69,7 @@ class TransferPlan(NamedTuple):
     transfer: Transfer
     encoded: bytes
     data_bytes: int  # Each fragment has this many bytes of the body. The last one may have fewer.
-    payload_bytes: int  # This is `data_bytes` plus the size of the header.
+    payload_bytes: int  # `data_bytes` plus the size of the header.
     content: BodyContent | None = None  # What `encoded` decodes to, if it is a fence body or a move list.
 
     def build_payload(self, key: bytes, dev_eui: str, fragment_index: int, hint: PollHint = NO_HINT) -> bytes:

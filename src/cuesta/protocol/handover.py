@@ -7,7 +7,7 @@ from typing import NamedTuple
 from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE, Assignment, Fence, Point, wrap_longitude
 
 MAX_OPEN_FENCE_COUNT = 8
-MARGIN_UNITS = 12  # This is 13 m.
+MARGIN_UNITS = 12  # 13 m.
 SEAM_UNITS = 3  # This distance bridges the gap between two drawings of one boundary.
 MIN_FIX_ERROR_M = 1
 MAX_FIX_ERROR_M = 10  # A fix with a larger estimated error is not valid.
@@ -19,7 +19,7 @@ _DIRECTIONS = [(x, y) for x in (-1, 0, 1) for y in (-1, 0, 1) if x or y]
 
 class OpenFence(NamedTuple):
     fence: Fence
-    # These are ring indices. These zones exclude from earlier fences too.
+    # Ring indices. These zones exclude from earlier fences too.
     armed_zones: frozenset[int] = frozenset()
 
 

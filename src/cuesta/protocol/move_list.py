@@ -28,7 +28,7 @@ _FULL, _DELTA, _REFERENCE = range(3)
 
 class MoveList(NamedTuple):
     moves: tuple[Assignment, ...]  # Versions and activation times ascend. Only the first may have no time.
-    # This is true if the first move is due by the backend's clock, which overrides the collar's.
+    # True if the first move is due by the backend's clock, which overrides the collar's.
     is_first_due: bool = False
 
 

@@ -234,7 +234,7 @@ class Contact(Struct, frozen=True, gc=False):
     reported_at: float | None = None  # The collar had `reported_version` active at this time or later.
     # These reports must be added to the collar's log, even if the contact is not the latest.
     containment_reports: tuple[ContainmentReport, ...] = ()
-    # These are added too, but only with `containment_reports` or during an escape.
+    # Added too, but only with `containment_reports` or during an escape.
     inside_reports: tuple[ContainmentReport, ...] = ()
     ranch_id: str = ""  # The ranch that handled the uplink. The server sets it before a write.
     uplink_fingerprint: bytes | None = None  # This part of `uplink_order` identifies the latest uplink.

@@ -13,7 +13,7 @@ from cuesta.protocol.fragment import Transfer, read_transfer, write_transfer
 from cuesta.protocol.tags import TAG_BYTES
 
 MAX_PROTOCOL_1_REPORT_BYTES = 29
-MAX_FULL_REPORT_BYTES = 36  # This is the size of the largest protocol 2 report without earlier receipts.
+MAX_FULL_REPORT_BYTES = 36  # The size of the largest protocol 2 report without earlier receipts.
 MAX_REPORT_BYTES = 51
 MAX_EARLIER_RECEIPT_COUNT = 7
 MAX_OFFSET_UNITS = 2048
@@ -59,7 +59,7 @@ class ActiveSection(Struct, frozen=True, gc=False):
 
 class TransferSection(Struct, frozen=True, gc=False):
     state: TransferState = TransferState.IDLE
-    transfer: Transfer | None = None  # This is None exactly when `state` is IDLE.
+    transfer: Transfer | None = None  # None exactly when `state` is IDLE.
     bitmap: int = 0  # Bit i is set if fragment i is held.
 
 
@@ -75,7 +75,7 @@ class StatusSection(Struct, frozen=True, gc=False):
 
     has_valid_time: bool
     handover: HandoverState
-    capabilities: Capabilities | None = None  # This is present in full reports and announcements.
+    capabilities: Capabilities | None = None  # Present in full reports and announcements.
     group_label: int = 0  # The label is 0 if the collar is in no group.
     has_heard_group: bool = False  # The collar has received a frame of that group since it joined or booted.
 
@@ -86,7 +86,7 @@ class Report(Struct, frozen=True, gc=False):
     stored: Receipt | None = None
     telemetry: TelemetrySection | None = None
     status: StatusSection | None = None
-    # These are the receipts of the stored moves before the newest, which is `stored`.
+    # The receipts of the stored moves before the newest, which is `stored`.
     earlier_stored: tuple[Receipt, ...] = ()
 
     @property

@@ -13,4 +13,4 @@ class Retirement(Struct, frozen=True, gc=False):
     retired_at: float
     pruned_until: float  # A report from before this time cannot be told from a duplicate.
     record: CollarRecord  # It has only the fence of the reported version.
-    position: Point | None  # This is from the collar's latest contact.
+    position: Point | None  # From the collar's latest contact.

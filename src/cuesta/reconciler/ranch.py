@@ -67,7 +67,7 @@ class Commands(Struct, frozen=True, gc=False):
     storage_loss: StorageLoss | None
     # This contact reports an escape or its end, and must not wait for a batch.
     escape_contact: Contact | None = None
-    # This is the DevEUI and the digest of an inside report. Read whether an escape is in progress.
+    # The DevEUI and the digest of an inside report. Read whether an escape is in progress.
     possible_return: tuple[str, int] | None = None
     key_change: KeyChange | None = None
     rejection: Rejection | None = None  # The webhook need not wait for this write.

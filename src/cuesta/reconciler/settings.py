@@ -32,9 +32,9 @@ class DeliverySettings:
     network_server: ServerName = "tts"
     region: RegionName = "EU868"
     rx2_spreading_factor: int = 9
-    rx1_delay_s: int = 5  # This is the devices' RX1 delay. With 0, no enqueue is delayed to select RX2.
-    rx_window: int = 0  # This is ChirpStack's setting: 1 for RX1 only, 2 for RX2 only, and 0 for both.
-    downlink_tx_power_dbm: int = -1  # This is ChirpStack's setting. With -1, the region's power applies.
+    rx1_delay_s: int = 5  # The devices' RX1 delay. With 0, no enqueue is delayed to select RX2.
+    rx_window: int = 0  # ChirpStack's setting: 1 for RX1 only, 2 for RX2 only, and 0 for both.
+    downlink_tx_power_dbm: int = -1  # ChirpStack's setting. With -1, the region's power applies.
     # The limit applies to each gateway. With 0, each gateway's limit is learned, if it has one.
     max_downlinks_per_minute: int = 0
     duty_cycle_model: DutyCycleModel = "sliding_hour"

@@ -9,7 +9,7 @@ from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.tracker import HISTORY_LENGTH, DownlinkQueue
 from cuesta.reconciler.transfers.delivery import Delivery
 
-# These are the fields of TracedUplink, with an index for the gateway. As objects they would take six times
+# The fields of TracedUplink, with an index for the gateway. As objects they would take six times
 # the memory.
 _UPLINK_RECORD = struct.Struct("<dIB?IIff")
 _EARLIER_RECORD_BYTES = (HISTORY_LENGTH - 1) * _UPLINK_RECORD.size

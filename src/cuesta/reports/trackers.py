@@ -93,7 +93,7 @@ def _create_legacy_tracker(collar: ObservedCollar) -> LegacyTracker:
 
 class RetiredReading(NamedTuple):
     report: Report | None  # Its receipts count.
-    entries: list[ContainmentReport]  # These are added to the retired collar's log.
+    entries: list[ContainmentReport]  # Added to the retired collar's log.
     stimuli: tuple[StimulusReading, ...] = ()
 
 

@@ -59,7 +59,7 @@ def _evaluate_exposures(
     walks = WalkAssessor(ranch_map.hazards, circumstances)
     origin_counts = _count_origins(exposures, circumstances)
     findings = []
-    # These are the ids of the individual edits that give some of their collars a handover.
+    # The ids of the individual edits that give some of their collars a handover.
     handover_edit_ids = set()
     for kind, (starts_at, move, is_individual), previous_move, herd, dev_euis, is_whole_herd in exposures:
         content = circumstances.contents[move.edit_id]

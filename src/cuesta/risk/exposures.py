@@ -105,7 +105,7 @@ def _unite_sets(sets: Sequence[frozenset[str]]) -> frozenset[str]:
 def _list_herd_exposures(
     plans: PlanState, herd: Herd, cohorts: Sequence[Cohort], contents: Contents, until: float
 ) -> Iterator[Exposure]:
-    # These are the collars that follow the herd's timeline from each time on.
+    # The collars that follow the herd's timeline from each time on.
     followers: defaultdict[float, list[frozenset[str]]] = defaultdict(list)
     for cohort in cohorts:
         steps = plans.list_steps(cohort)

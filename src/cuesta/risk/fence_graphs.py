@@ -80,7 +80,7 @@ class CohortPlan:
 
 
 class DroppedMove(NamedTuple):
-    activate_at: float  # This is 0 if the time has come.
+    activate_at: float  # 0 if the time has come.
     fence: Fence
 
 

@@ -74,7 +74,7 @@ _MESSAGES: dict[str, str | None] = {
     "keeps_individual_fences": "Collars that keep their individual fence: {count}.",
     "overlaps_herd": "The fence overlaps a fence that herd {other_herd_id} has at that time.",
 }
-# These are the further parts of a message, by the `reason` detail of its risk.
+# The further parts of a message, by the `reason` detail of its risk.
 _REASON_TEXTS = {
     "fences_do_not_join": {
         "cause": "The previous fence does not join the new one",
@@ -110,7 +110,7 @@ class Risk(NamedTuple):
 
 class MoveReference(Struct, frozen=True, gc=False):
     key: int  # The key is 0 if it is not needed.
-    activate_at: float | None  # This is None for the fence that is due.
+    activate_at: float | None  # None for the fence that is due.
     paddock_name: str | None
     edit_id: str = ""
 

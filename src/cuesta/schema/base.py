@@ -15,7 +15,7 @@ from pydantic import (
 )
 
 MAX_JSON_BYTES = 2**20
-# This is enough for MAX_COLLARS_PER_REQUEST collars with keys and ear tags.
+# Enough for MAX_COLLARS_PER_REQUEST collars with keys and ear tags.
 MAX_UPLOAD_BYTES = 16 * 2**20
 MAX_COLLARS_PER_REQUEST = 100_000
 # This limits the commas and opening brackets, which bound the objects that parsing allocates. A collar has up

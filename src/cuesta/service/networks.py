@@ -12,7 +12,7 @@ from cuesta.reconciler.settings import DeliverySettings
 from cuesta.service.settings import NodeSettings
 from cuesta.storage.networks.records import NetworkRecord
 
-# These are the nodes' own policy. A stored network sets the other fields of `DeliverySettings`.
+# The nodes' own policy. A stored network sets the other fields of `DeliverySettings`.
 _POLICY_FIELDS = "scheduler", "encoding", "poll_hints"
 
 

@@ -37,7 +37,7 @@ DURABLE_QUEUE_TIMEOUT_S = RESPONSE_TIMEOUT_S - WRITE_ALLOWANCE_S
 # all that waits.
 MAX_BACKLOG_DURATION_S = 0.3 * WEBHOOK_BUDGET_S
 QUEUE_TIMEOUT_S = 0.03 * WEBHOOK_BUDGET_S
-TICK_INTERVAL_S = 0.01 * WEBHOOK_BUDGET_S  # This is the resolution of the webhook timeouts.
+TICK_INTERVAL_S = 0.01 * WEBHOOK_BUDGET_S  # The resolution of the webhook timeouts.
 
 # The limit applies to each queue of webhooks. A further webhook displaces one of a lower priority, or is
 # refused.
@@ -56,7 +56,7 @@ MAX_BATCH_SIZE = 8
 MAX_WAITING_WEBHOOKS_PER_RANCH = 1024
 # With more in flight the network server is slow, and webhooks that waited would fill the load balancers.
 MAX_AWAITED_QUEUE_UPDATES = 64
-MAX_CONTACT_DEFERRAL_S = 300.0  # This is one idle report interval, far below the limit for a silent collar.
+MAX_CONTACT_DEFERRAL_S = 300.0  # One idle report interval, far below the limit for a silent collar.
 CONTACT_BACKLOG_TIME_S = 0.05  # After an overload, deferred contacts are written for a tenth of the time.
 MAX_BACKLOG_CONTACT_COUNT = 500_000  # A database outage adds two or three for each collar and hour.
 DELIVERY_POOL_SIZE = 5  # This counts database connections. Loads use at most three.
@@ -100,7 +100,7 @@ MAX_INTERACTIVE_BODY_BYTES = 256 * 1024
 API_BODY_TIMEOUT_S = 30.0
 MAX_CONCURRENT_UPLOADS = 2  # Each upload may start a parser process that uses a core and 1 GiB.
 MAX_ADMITTED_UPLOAD_BYTES = 3 * MAX_UPLOAD_BYTES  # This limits the total size of running and waiting uploads.
-UPLOAD_QUEUE_TIMEOUT_S = 15.0  # This is below the load balancer's read timeout.
+UPLOAD_QUEUE_TIMEOUT_S = 15.0  # Below the load balancer's read timeout.
 # Each proof must be of a different ranch. Half of the bulk worker's connections stay free.
 MAX_CONCURRENT_PROOFS = 2
 # The timeout applies once to the ranch's slot, and again to one of the node's slots.

@@ -59,7 +59,7 @@ class TlsFiles:
 class NodeSettings:
     host: str
     port: int
-    node_address: str  # This is the host:port by which the load balancer and the peers reach this node.
+    node_address: str  # The host:port by which the load balancer and the peers reach this node.
     database_url: str
     admin_token: str
     webhook_token: str
@@ -70,7 +70,7 @@ class NodeSettings:
     webhook_token_alternate: str | None = None
     node_token_alternate: str | None = None
     tls: TlsFiles | None = None  # If this is set, the port and the requests to peers use only TLS.
-    # This is the name in the peers' certificates. By default, it is their address.
+    # The name in the peers' certificates. By default, it is their address.
     tls_server_name: str | None = None
     load_balancer_urls: tuple[str, ...] = ()
     network_server_url: str | None = None

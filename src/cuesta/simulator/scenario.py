@@ -13,7 +13,7 @@ from cuesta.lorawan.duty_cycle import DutyCycleModel
 from cuesta.lorawan.regions import REGIONS, RegionName
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 
-# This is the number of earlier fences that a herd needs, by shape.
+# The number of earlier fences that a herd needs, by shape.
 REQUIRED_FENCE_COUNTS = {
     "new": 0,
     "rotate": 0,

@@ -13,7 +13,7 @@ import msgspec
 from cuesta.simulator.scenario import Scenario, ScenarioError
 from cuesta.simulator.scenario_overrides import apply_override
 
-MAX_FILE_BYTES = 1 << 20  # This is several hundred times the size of the largest packaged scenario.
+MAX_FILE_BYTES = 1 << 20  # Several hundred times the size of the largest packaged scenario.
 PACKAGED_SCENARIOS = files("cuesta.simulator") / "scenarios"
 
 

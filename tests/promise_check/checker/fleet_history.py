@@ -11,7 +11,7 @@ class FleetHistory:
     def __init__(self, records):
         self.records, self.reports = records, group_reports(records)
         self.operations = group_records([op for op in records["operation"] if op["status"] < 300], "name")
-        # These are the operations that have taken each collar from its animal, in order.
+        # The operations that have taken each collar from its animal, in order.
         self.interruptions = defaultdict(list)
         for operation in records["operation"]:
             if operation["status"] < 300 and operation["name"] in INTERRUPTIONS:

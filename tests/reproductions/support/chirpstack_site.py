@@ -19,7 +19,7 @@ from tests.reproductions.support.ranches import Ranch
 from tests.reproductions.support.responses import send_request
 from tests.reproductions.support.times import format_time, sleep_until
 
-ALLOWANCE_S = 36.0  # This is 1% of an hour, the limit of 868.0 to 868.6 MHz.
+ALLOWANCE_S = 36.0  # 1% of an hour, the limit of 868.0 to 868.6 MHz.
 UPLINK_FREQUENCIES_HZ = (868_100_000, 868_300_000, 868_500_000)
 PAYLOAD_LIMITS = {12: 51, 11: 51, 10: 51, 9: 115, 8: 242, 7: 242}
 

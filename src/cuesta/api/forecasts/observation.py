@@ -37,7 +37,7 @@ class FleetObserver:
 
     context: ApiContext
     template: ForecastInput  # This has all gateways, and no cell.
-    cells: list[list[str]]  # These are the ranch ids of each cell in which a herd moves, the largest first.
+    cells: list[list[str]]  # The ranch ids of each cell in which a herd moves, the largest first.
     names: dict[str, str]  # The keys of this and the next two are ranch ids.
     settings: dict[str, DeliverySettings | None]
     moves: dict[str, dict[str, HerdMove]] | None  # If this is None, each herd without a planned move moves.

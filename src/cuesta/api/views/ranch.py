@@ -30,7 +30,7 @@ from cuesta.storage.progress.edit_progress import EditStatus
 from cuesta.storage.progress.herd_states import Member
 from cuesta.storage.ranches.ranch_marks import RanchMark
 
-Update = dict[str, Any]  # These are fields of `ViewUpdate`, as values for `msgspec.json`.
+Update = dict[str, Any]  # Fields of `ViewUpdate`, as values for `msgspec.json`.
 
 # Most collars of a cohort are equal members, so a view holds one reference for each.
 _build_member = lru_cache(maxsize=2**16)(Member)
@@ -46,7 +46,7 @@ class OwnerReport(NamedTuple):
 class Reading(NamedTuple):
     """The circumstances of one snapshot."""
 
-    started_at: float  # This is a time of the monotonic clock, before the snapshot was taken.
+    started_at: float  # A time of the monotonic clock, before the snapshot was taken.
     now: float
     ended_grants: Set[Grant]
 

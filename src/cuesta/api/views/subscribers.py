@@ -18,7 +18,7 @@ class Subscriber:
         self.position = position
         self.grants = grants
         self.is_closed = False
-        self.error: Exception | None = None  # This is why the first message could not be read.
+        self.error: Exception | None = None  # Why the first message could not be read.
         self._opened_at = time.monotonic()
         self._duration_s = duration_s
         self._messages: deque[bytes] = deque()

@@ -22,9 +22,9 @@ class Transition:
     time_s: float
     held_version: int = 0  # The collar enforced this version when the move was last seen in its plan.
     allows_handover: bool = True
-    # This is true if the operation that saved the move had to expect firmware without handovers.
+    # True if the operation that saved the move had to expect firmware without handovers.
     needs_firmware_warning: bool = False
-    # These are the fences from which an operation could foresee that the collar comes.
+    # The fences from which an operation could foresee that the collar comes.
     planned_origins: set[Fence] = field(default_factory=set)
     held_origins: list[Geometry] = field(default_factory=list)
     codes: set[str] = field(default_factory=set)

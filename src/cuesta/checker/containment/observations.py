@@ -20,7 +20,7 @@ class Observation(NamedTuple):
     supports_handover: bool
     is_protocol_1: bool = False
     follows_removal: bool = False  # The move that the collar activated before this one had no fence.
-    preceding_geometry: Geometry = None  # This is the fence of that move, if it is known.
+    preceding_geometry: Geometry = None  # The fence of that move, if it is known.
     # A wrong clock or a restore has separated the collar from its plan, so no operation predicts its fences.
     is_off_plan: bool = False
 

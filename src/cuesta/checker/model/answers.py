@@ -4,13 +4,13 @@ from typing import Any, NamedTuple
 
 from msgspec import Struct
 
-Geometry = dict[str, Any] | None  # This is a GeoJSON Polygon, or None for "no fence".
+Geometry = dict[str, Any] | None  # A GeoJSON Polygon, or None for "no fence".
 
 
 class ListedMove(NamedTuple):
     time_s: float
     has_fence: bool
-    paddock_name: str | None  # This is None for a transit fence.
+    paddock_name: str | None  # None for a transit fence.
 
 
 class FenceChange(Struct, frozen=True):

@@ -84,7 +84,7 @@ class UndoReleases(_Operation, frozen=True):
     """One ranch's part of the undo of a release across ranches, whose changes are `release_labels`."""
 
     release_labels: tuple[str, ...]
-    undone_labels: tuple[str, ...]  # These are the changes of all undone releases across ranches.
+    undone_labels: tuple[str, ...]  # The changes of all undone releases across ranches.
 
 
 class CreateHerd(_Operation, frozen=True):

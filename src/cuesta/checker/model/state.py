@@ -29,8 +29,8 @@ class Move(NamedTuple):
     allows_handover: bool = True
     until_s: float = inf
     ends_at_herd_move: bool = False
-    destination_s: float | None = None  # This is set only for a transit fence.
-    release_label: str | None = None  # This is set only for the move of a release.
+    destination_s: float | None = None  # Set only for a transit fence.
+    release_label: str | None = None  # Set only for the move of a release.
 
 
 NO_MOVE = Move()
@@ -39,7 +39,7 @@ Timeline = tuple[Move, ...]
 
 class Collar(NamedTuple):
     herd_key: str
-    timeline_key: str  # This is the key of the collar's individual moves. A replacement collar inherits it.
+    timeline_key: str  # The key of the collar's individual moves. A replacement collar inherits it.
     animal_id: str | None
     joined_s: float = 0.0
     animal_key: str = ""
@@ -73,7 +73,7 @@ class Change(NamedTuple):
 @dataclass
 class RanchModel:
     now_s: float = 0.0
-    author: str = ""  # This is the author of the operation that is being applied.
+    author: str = ""  # The author of the operation that is being applied.
     herd_keys: dict[str, str] = field(default_factory=dict)  # This maps each herd id to its timeline key.
     collars: dict[str, Collar] = field(default_factory=dict)  # This holds only the active collars.
     retired_dev_euis: set[str] = field(default_factory=set)
@@ -96,7 +96,7 @@ class RanchModel:
     suspended_deltas: dict[str, Delta] = field(default_factory=dict)
     # This maps a transit fence's name to the time of its postponed destination, once that is replaced.
     postponed_destinations_s: dict[str, float] = field(default_factory=dict)
-    max_move_count: int = 0  # This is the highest move count of any timeline so far.
+    max_move_count: int = 0  # The highest move count of any timeline so far.
 
     def copy(self) -> Self:
         return type(self)(**{name: copy(value) for name, value in vars(self).items()})

@@ -14,10 +14,10 @@ class Login(msgspec.Struct, frozen=True, omit_defaults=True):
     urls: list[str] = []
     # This replaces ``urls`` for a local cluster, whose ports can change at a restart.
     data_directory: str | None = None
-    # This is the ranch of a command without --ranch. It is None for the staff and the administrator.
+    # The ranch of a command without --ranch. It is None for the staff and the administrator.
     ranch_id: str | None = None
     other_ranch_ids: list[str] = []
-    # This is the deployment's proof signing key, as seen at login.
+    # The deployment's proof signing key, as seen at login.
     public_key: str | None = None
     previous_keys: list[str] = []
     is_observer: bool = False

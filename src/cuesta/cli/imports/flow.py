@@ -32,7 +32,7 @@ class ImportFlow(Generic[ResultT]):
     upload_file: Callable[..., Awaitable[ResultT]]  # The function takes `dry_run` or `expected_changes`.
     print_items: Callable[[ResultT], None]
     as_json: bool
-    ranch: RanchClient | None  # This is None for an import into several ranches.
+    ranch: RanchClient | None  # None for an import into several ranches.
 
     async def run(self, dry_run: bool, yes: bool, expected_changes: str | None) -> None:
         if dry_run:

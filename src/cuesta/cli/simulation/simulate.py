@@ -32,7 +32,7 @@ from cuesta.simulator.scenario_loading import list_packaged_scenarios, load_scen
 _POLICY = "Delivery policy"
 _CLUSTER = "A running cluster"
 _LISTED_DISRUPTION_COUNT = 20
-# This is the interval between progress lines where there is no terminal to animate a bar.
+# The interval between progress lines where there is no terminal to animate a bar.
 _LOG_INTERVAL_S = 30
 
 ScenarioArgument = Annotated[

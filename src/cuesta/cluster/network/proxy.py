@@ -27,7 +27,7 @@ from cuesta.cluster.network.socket_owners import find_owners
 
 MAX_STATE_BYTES = 2**24
 LISTEN_BACKLOG = 4096
-MAJORITY_SIDE = -1  # This is the side of everything that is in no partition, such as external clients.
+MAJORITY_SIDE = -1  # The side of everything that is in no partition, such as external clients.
 
 
 class Route(msgspec.Struct, frozen=True):

@@ -14,11 +14,11 @@ SOCK_DIAG_BY_FAMILY = 20
 NLM_F_REQUEST = 1
 ALL_STATES = 2**32 - 1
 NO_COOKIE = 2**64 - 1
-MESSAGE_HEADER = struct.Struct("=IHH8x")  # These are the length, type and flags of an nlmsghdr.
-# These are the family, protocol, states, addresses and cookie of an inet_diag_req_v2.
+MESSAGE_HEADER = struct.Struct("=IHH8x")  # The length, type and flags of an nlmsghdr.
+# The family, protocol, states, addresses and cookie of an inet_diag_req_v2.
 REQUEST_BODY = struct.Struct("=BB2xI36s4xQ")
 ADDRESSES = struct.Struct("!HH16s16s")
-RESPONSE_BODY = struct.Struct("=68xI")  # This is the inode of an inet_diag_msg.
+RESPONSE_BODY = struct.Struct("=68xI")  # The inode of an inet_diag_msg.
 MAX_RESPONSE_BYTES = 8192
 
 

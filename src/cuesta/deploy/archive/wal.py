@@ -38,7 +38,7 @@ _SEGMENTS_PER_DIRECTORY = 2**32 // SEGMENT_BYTES
 _SEGMENT_PATTERN = re.compile("[0-9A-F]{24}")
 _SELECT_CURRENT_SEGMENT = "SELECT pg_walfile_name(pg_current_wal_lsn()) WHERE NOT pg_is_in_recovery()"
 _SYSTEM_ID = struct.Struct("q")
-_SYSTEM_ID_OFFSET = 24  # This is its offset in a segment. In pg_control, it is the first field.
+_SYSTEM_ID_OFFSET = 24  # The offset in a segment. In pg_control, it is the first field.
 
 
 def build_archive_parameters(archive: Archive) -> dict[str, str]:

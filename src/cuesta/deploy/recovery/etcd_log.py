@@ -10,12 +10,12 @@ from google.protobuf.message import DecodeError
 from google.protobuf.unknown_fields import UnknownFieldSet
 
 FRAME_HEADER = struct.Struct("<Q")  # The low 56 bits are the length of a record, which is padded to 8 bytes.
-RECORD_TYPE_FIELD, RECORD_DATA_FIELD = 1, 3  # These are field numbers of walpb.Record.
-# These are the record type and field numbers of raftpb.Entry.
+RECORD_TYPE_FIELD, RECORD_DATA_FIELD = 1, 3  # Field numbers of walpb.Record.
+# The record type and field numbers of raftpb.Entry.
 ENTRY_TYPE, ENTRY_TERM_FIELD, ENTRY_INDEX_FIELD = 2, 2, 3
-# These are the record type and field numbers of walpb.Snapshot.
+# The record type and field numbers of walpb.Snapshot.
 SNAPSHOT_TYPE, SNAPSHOT_TERM_FIELD, SNAPSHOT_INDEX_FIELD = 5, 2, 1
-# These are the record type and field number of etcdserverpb.Metadata.
+# The record type and field number of etcdserverpb.Metadata.
 METADATA_TYPE, METADATA_MEMBER_ID_FIELD = 1, 1
 
 

@@ -32,7 +32,7 @@ from cuesta.deploy.recovery.etcd_replacement import (
     register_new_id,
 )
 
-BOOTSTRAP_TERM = 1  # This is the term of the initial membership entries, which precede the first election.
+BOOTSTRAP_TERM = 1  # The term of the initial membership entries, which precede the first election.
 # A member that has just started lists earlier members while it replays its log. A leader without a quorum
 # also resigns within this time.
 MEMBERSHIP_SETTLING_TIME_S = 2

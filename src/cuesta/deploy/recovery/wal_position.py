@@ -20,8 +20,8 @@ HAS_REPLAYED_ALL_WAL = "SELECT true FROM pg_stat_activity WHERE wait_event = 'Re
 SEGMENT_BYTES = 2**24
 PAGE_BYTES = 2**13
 
-_PAGE_LSN = struct.Struct("8xQ")  # This is xlp_pageaddr in the header of a WAL page.
-_REDO_LSN = struct.Struct("40xQ")  # This is checkPointCopy.redo in pg_control.
+_PAGE_LSN = struct.Struct("8xQ")  # xlp_pageaddr in the header of a WAL page.
+_REDO_LSN = struct.Struct("40xQ")  # checkPointCopy.redo in pg_control.
 
 
 class WalPosition(NamedTuple):

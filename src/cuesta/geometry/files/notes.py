@@ -10,7 +10,7 @@ from cuesta.geometry.errors import InputError
 class Note(Struct, frozen=True):
     code: str
     message: str
-    parameters: dict[str, Any]  # These are JSON values for a client's own text.
+    parameters: dict[str, Any]  # JSON values for a client's own text.
 
 
 class Column(Struct, frozen=True):

@@ -28,7 +28,7 @@ class FirstContacts:
         self._database = database
         self._ranches = ranches
         self._batcher = RanchBatcher(self._commit_contacts, tasks, min_interval_s=0.0)
-        self._unpublished: defaultdict[str, set[str]] = defaultdict(set)  # These are DevEUIs by ranch id.
+        self._unpublished: defaultdict[str, set[str]] = defaultdict(set)  # DevEUIs by ranch id.
 
     async def save_contact(self, ranch: LoadedRanch, contact: Contact) -> bool:
         """Return whether `contact` is durable, and `ranch` has every change that was assessed without it."""

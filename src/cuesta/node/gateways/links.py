@@ -27,7 +27,7 @@ class GatewayLinks:
         self._ranches = ranches
         self._coordinator = coordinator
         self._clock = clock
-        # These are the time and the link count of each ranch's latest write.
+        # The time and the link count of each ranch's latest write.
         self._writes: dict[str, tuple[float, int]] = {}
         self._owned_since: dict[str, float] = {}
         self._written_link_count = 0

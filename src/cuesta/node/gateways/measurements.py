@@ -29,7 +29,7 @@ _MAX_CONCURRENT_GATEWAY_COUNT = 64  # Reading a frame log takes at least 5 s.
 _FIRST_UPLINK_TIMEOUT_S = 420.0
 _RECORDING_DELAY_S = 20.0  # An answer is logged, and counted by its gateway, within this time of its uplink.
 _MAX_LOG_LAG_S = 5.0  # This covers RX2, a frame that is logged at its end, and the stream's poll interval.
-_MAX_FRAME_AIRTIME_S = 2.8  # This is 51 bytes at SF12.
+_MAX_FRAME_AIRTIME_S = 2.8  # 51 bytes at SF12.
 
 
 async def measure_airtime(

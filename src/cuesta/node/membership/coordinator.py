@@ -80,7 +80,7 @@ class Coordinator:
         self._cell_ids: dict[str, str] = {}
         self._link_revision: object = None  # The revision from which `_cell_ids` was computed.
         self._loads: dict[str, Load] = {}
-        self._capacities: Capacities | None = None  # This is None unless this node coordinates.
+        self._capacities: Capacities | None = None  # None unless this node coordinates.
         self._move_budget = MoveBudget()
         self._reported_runnable_time_s = loop_monitor.runnable_time_s
         self._unconfirmed_reports: list[LoadReport] = []

@@ -26,7 +26,7 @@ RELAY_PROCEDURE = "update_queue"
 
 RequestResult = tuple[Signal, str | None]  # The second element is any error message.
 _RESULT_TYPE: Any = RequestResult
-ServerKey = tuple[str, str | None]  # These are the network's id, and the URL for a ranch.
+ServerKey = tuple[str, str | None]  # The network's id, and the URL for a ranch.
 
 
 class Relay:

@@ -68,25 +68,25 @@ class LoadedRanch:
     # These records, by DevEUI, are loaded but not yet in the reconciler. A standby keeps them here, in a
     # third of the memory.
     unapplied_records: dict[str, CollarRecord] = field(default_factory=dict)
-    revision: int | None = None  # This is None until the first load.
+    revision: int | None = None  # None until the first load.
     loaded_version: int = 0  # Every assignment up to this version is known to be loaded.
-    # This is true if this node handles the ranch's uplinks, and false on the standby.
+    # True if this node handles the ranch's uplinks, and false on the standby.
     is_active: bool = False
     is_stale: bool = True
     needs_complete_load: bool = True  # Receipts and contacts may have changed, which no revision shows.
     invalidation_count: int = 0
     term_id: str = field(default_factory=secrets.token_hex)  # See `recording_gaps.Watermark`.
     catch_up_deadline: float | None = None
-    used_at: float = 0.0  # This is the time of the latest webhook, or of the write of its contact.
+    used_at: float = 0.0  # The time of the latest webhook, or of the write of its contact.
     used_by_peer_at: float = -inf
-    reload_started_at: float = -inf  # This is the time of the latest complete load, or of its request.
+    reload_started_at: float = -inf  # The time of the latest complete load, or of its request.
     webhook_count: int = 0  # This counts the webhooks since the latest load report.
     waiting_webhook_count: int = 0
     load_task: asyncio.Task[None] | None = None
     is_load_requested: bool = False
     # These contacts, by DevEUI, were written during the present load, which may not have read them.
     written_contacts: dict[str, Contact] = field(default_factory=dict)
-    group_timer_at: float = inf  # This is the expiry of the timer that runs the ranch's group delivery.
+    group_timer_at: float = inf  # The expiry of the timer that runs the ranch's group delivery.
 
     @property
     def network_ids(self) -> tuple[str, str | None]:
@@ -159,7 +159,7 @@ class Ranches:
         # If this is true, a silent peer can be advancing the watermarks while this node cannot write.
         self.may_be_isolated = False
         self.complete_load_count = 0
-        self.owned_counts = (0, 0)  # These are the ranch count and the collar count at the latest poll.
+        self.owned_counts = (0, 0)  # The ranch count and the collar count at the latest poll.
         # This has each collar's oldest contact that was drained from a reconciler, by DevEUI.
         self.unwritten_contacts: dict[str, Contact] = {}
         self.contact_backlog = ContactBacklog()

@@ -62,7 +62,7 @@ class PendingOutcome:
 
 class Deadlines:
     def __init__(self) -> None:
-        self.late_commit_at = -inf  # This is the latest time at which a commit had exceeded its allowance.
+        self.late_commit_at = -inf  # The latest time at which a commit had exceeded its allowance.
         self._outcomes: list[PendingOutcome] = []
 
     def add_outcome(self, outcome: PendingOutcome) -> None:

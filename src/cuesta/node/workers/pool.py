@@ -41,7 +41,7 @@ class _Request(NamedTuple):
     receive: Receive
     send: Send
     arrival: stalled_writes.Arrival
-    # This is the upper bound of the database's clock less the monotonic one, on arrival.
+    # The upper bound of the database's clock less the monotonic one, on arrival.
     clock_offset_s: float
     unread_messages: list[Message]
 

@@ -38,8 +38,8 @@ class Measurement(Struct, frozen=True):
     """
 
     measured_at: float = -inf
-    max_charges: list[Charge] | None = None  # This is an upper bound.
-    # These are the frames that the record lists. One without a length counts as the longest fragment, and one
+    max_charges: list[Charge] | None = None  # An upper bound.
+    # The frames that the record lists. One without a length counts as the longest fragment, and one
     # without a data rate as the fastest that was used.
     listed_charges: list[Charge] = []
     is_complete: bool = False  # The record lists every frame of the last hour.

@@ -17,7 +17,7 @@ class UnreadUplink(Struct, gc=False):
     frame_counter: int
     gateways: tuple[Gateway, ...]  # The server draws one of these, with weights that only its operator knows.
     windows: tuple[Window, ...]
-    reservation: Reservation | None  # This is the reservation of the downlink that should answer the uplink.
+    reservation: Reservation | None  # The reservation of the downlink that should answer the uplink.
     is_assumed: bool = False  # Its read has failed, so the charge for its answer is durable.
 
     @property
@@ -28,17 +28,17 @@ class UnreadUplink(Struct, gc=False):
 class Device(Struct, gc=False):
     session_id: str = ""
     frame_counter: int = -1
-    counters: DownlinkCounters | None = None  # These are the counters that were last read in this session.
+    counters: DownlinkCounters | None = None  # The counters that were last read in this session.
     needs_log: bool = False  # `counters` can include the answer to an unread uplink.
     has_missed_uplinks: bool = False  # Their answers need a read, even if every later one has a sent event.
     first_unread_counter: int = 0  # The answers to uplinks with a lower frame counter are charged.
-    reported_counters: tuple[int, ...] = ()  # These are the counters of the sent events since the last read.
+    reported_counters: tuple[int, ...] = ()  # The counters of the sent events since the last read.
     unread_uplinks: tuple[UnreadUplink, ...] = ()
     latest_uplink: UnreadUplink | None = None
     # These frames of the backend are charged with possible MAC commands. Each has its uplink's frame counter.
     padded_frames: tuple[tuple[int, Transmission], ...] = ()
     join_count: int = 0  # This counts the joins that are not charged yet.
-    # These are the accounts, times and airtimes with which those joins count as unread.
+    # The accounts, times and airtimes with which those joins count as unread.
     join_charges: tuple[tuple[AirtimeAccount, float, float], ...] = ()
     charged_join_count: int = 0  # Reads of the overdue device have already charged this many of them.
     has_failed_read: bool = False  # The latest read has failed.

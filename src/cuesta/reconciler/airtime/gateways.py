@@ -32,7 +32,7 @@ class GatewayLoad(Struct, frozen=True):
     pending_collar_count: int
     pending_fragment_count: int
     downlinks_per_minute: float
-    # This is the used fraction of the tightest limit: downlinks per minute or a duty cycle.
+    # The used fraction of the tightest limit: downlinks per minute or a duty cycle.
     utilization: float
     # This covers the collars that the gateway hears best, and is computed from frame counter gaps.
     uplink_delivery_ratio: float | None
@@ -46,7 +46,7 @@ class Gateway:
         self.gateway_id = gateway_id
         self.last_seen_at = 0.0
         self.online_at = 0.0  # Unlike `last_seen_at`, this omits late webhooks, which can outlast a gateway.
-        # This is the latest time at which a collar needed a fragment from the gateway, at once or very soon.
+        # The latest time at which a collar needed a fragment from the gateway, at once or very soon.
         self.fragment_needed_at = 0.0
         self.location: Location | None = None
         self.has_gps_time = False  # This copy of its clock's value spares most uplinks three cache misses.
@@ -57,12 +57,12 @@ class Gateway:
         self.schedule = TransmitSchedule(settings.has_off_times)
         self.accounts: dict[SubBand, AirtimeAccount] = {}
         self.limit_estimator = DownlinkLimitEstimator()
-        # This is the interval between fragments, if only the duty cycle limits them.
+        # The interval between fragments, if only the duty cycle limits them.
         self.duty_cycle_interval_s = RecentMean(0.0)
         self.expected_uplinks = ExpectedUplinks()
         self.group_frames = GroupFrameSupport(GatewayClock(self.schedule, settings.basics_station))
-        self.last_enqueue_at = 0.0  # This is the latest enqueue time of the items that are delayed for RX2.
-        self.last_booked_slot_at = 0.0  # This is the latest time at which a collar has been told to report.
+        self.last_enqueue_at = 0.0  # The latest enqueue time of the items that are delayed for RX2.
+        self.last_booked_slot_at = 0.0  # The latest time at which a collar has been told to report.
         self._settings = settings
         self._is_shared = is_shared
 
@@ -184,7 +184,7 @@ class GatewayLink(Struct, gc=False):
 
     gateway: Gateway
     last_seen_at: float = 0.0
-    # This is the time of the latest uplink for which the gateway was the first choice.
+    # The time of the latest uplink for which the gateway was the first choice.
     last_preferred_at: float = 0.0
     # This says whether the server uses the gateway or skips it, by its API or the latest conclusive event.
     is_sender: bool | None = None

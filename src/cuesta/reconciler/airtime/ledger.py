@@ -24,7 +24,7 @@ from cuesta.reconciler.airtime.charges import Charges
 
 # This fraction of each allowance is never leased. Nodes share it while the database is unavailable.
 RESERVE_FRACTION = 0.045
-# These are fractions of the allowance. A failed node's lease stays charged, so it grows only with what the
+# Fractions of the allowance. A failed node's lease stays charged, so it grows only with what the
 # node has spent, and with the slow fragments that are waiting.
 MIN_LEASE_FRACTION, MAX_LEASE_FRACTION, _MAX_DEMAND_FRACTION = 0.02, 0.15, 0.25
 _REPORT_INTERVAL_S = 60.0
@@ -59,14 +59,14 @@ class AirtimeAccount:
         self.own = Charges()
         self.others = Charges()
         self.paid_from_reserve = Charges()
-        # These are the possible answers to uplinks whose counter read is due within seconds.
+        # The possible answers to uplinks whose counter read is due within seconds.
         self.unread = Charges()
         self.assumptions = Assumptions(self.allowance_s, self._list_spent_charges)
-        # These are the airtimes of the latest paid and unpaid reservations.
+        # The airtimes of the latest paid and unpaid reservations.
         self.paid_airtime_s = self.unpaid_airtime_s = 0.0
-        self.fragment_airtime_s = 0.0  # This is the airtime of the slowest fragment that has been waiting.
+        self.fragment_airtime_s = 0.0  # The airtime of the slowest fragment that has been waiting.
         self.pending_count = 0  # This many collars can need such a fragment.
-        self.release_requested_at = -inf  # This is the latest time at which a release needed airtime.
+        self.release_requested_at = -inf  # The latest time at which a release needed airtime.
         self._reported_at = self._other_frame_at = -inf
         # These count the charges for other frames that are not yet durable, and those in the latest report.
         self._unreported_count = self._reporting_count = 0

@@ -38,7 +38,7 @@ def charge_capacity(transmissions: Sequence[Transmission]) -> None:
 class Reservation(Struct, gc=False):
     # Each transmission takes a slot of its gateway.
     transmissions: Sequence[Transmission]
-    # This is the most airtime that the downlink can take from each account.
+    # The most airtime that the downlink can take from each account.
     airtimes_s: dict[AirtimeAccount, float]
     charged_until: float
     candidates: Sequence[Gateway] = ()  # The server chooses among these gateways. A group frame has none.

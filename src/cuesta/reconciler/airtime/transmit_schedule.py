@@ -11,13 +11,13 @@ from cuesta.lorawan.regions import RX2_OFFSET_S
 
 _RATE_INTERVAL_S = 300.0
 _MAX_AIRTIME_S = 3.0
-_TRANSMIT_GAP_S = 0.0325  # This is the packet forwarder's margin between two transmissions.
+_TRANSMIT_GAP_S = 0.0325  # The packet forwarder's margin between two transmissions.
 
 
 class Frame(Struct, frozen=True, order=True, gc=False):
     start: float
     airtime_s: float
-    sub_band_hz: int  # This is the lower edge of the sub-band.
+    sub_band_hz: int  # The lower edge of the sub-band.
     channel: tuple[int, int]  # A channel is a frequency and a spreading factor.
     is_multicast: bool
 

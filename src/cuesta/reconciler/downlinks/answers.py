@@ -36,10 +36,10 @@ class Answer(Struct, gc=False):
 
     collar: CollarState
     uplink: Uplink
-    arrived_at: float  # This is the arrival time of the uplink's webhook.
+    arrived_at: float  # The arrival time of the uplink's webhook.
     windows: tuple[Window, ...]
     candidates: Sequence[Reception]  # The network server considers these receptions, in this order.
-    gateways: Sequence[Gateway]  # These are the gateways of `candidates`.
+    gateways: Sequence[Gateway]  # The gateways of `candidates`.
     routes: Sequence[Route] = ()  # There are none if no gateway has capacity.
     is_release: bool = False  # The answer is for an emergency release.
 

@@ -16,7 +16,7 @@ from cuesta.reconciler.links.windows import Window
 from cuesta.reconciler.settings import DeliverySettings
 
 _FEW_SLOT_COUNT = 2
-_MAX_WRITE_DELAY_S = 0.5  # This is the part of MIN_LEAD_TIME_S that the network server does not need.
+_MAX_WRITE_DELAY_S = 0.5  # The part of MIN_LEAD_TIME_S that the network server does not need.
 
 
 class _GroupTransmission(Transmission):

@@ -96,15 +96,15 @@ class FragmentKey(Struct, frozen=True, gc=False):
 class Downlink(Struct, gc=False):
     """A `timestamp` is on the network server's clock, and every other time on the backend's."""
 
-    queue_key: str  # This is the DevEUI, or the name of a group.
+    queue_key: str  # The DevEUI, or the name of a group.
     decided_at: float  # For an answer to an uplink, this is the time of that uplink.
     timeout_at: float  # Any sent event should have come by then.
     payload_bytes: int
-    reservation: Reservation | None = None  # This is None if no route was predicted.
+    reservation: Reservation | None = None  # None if no route was predicted.
     # The request is dropped once it cannot be written again.
     request: QueueUpdate | MulticastFrame | None = None
     fragment: FragmentKey | None = None
-    # This is the probability that the collar hears the downlink on the predicted route.
+    # The probability that the collar hears the downlink on the predicted route.
     success_probability: float = 0.0
     uplink_timestamp: float = 0.0
     lifetime_s: float = inf  # The server discards the item this long after the uplink.
@@ -115,7 +115,7 @@ class Downlink(Struct, gc=False):
     may_retry_write: bool = True  # A write may be retried after the removal of an item that prevented it.
     accepted_at: float = inf
     sent_timestamp: float | None = None
-    gateway_id: str | None = None  # This is the predicted gateway, unless the sent event names one.
+    gateway_id: str | None = None  # The predicted gateway, unless the sent event names one.
     error: str | None = None
 
     def set_lifetime(self, lifetime_s: float) -> None:

@@ -43,10 +43,10 @@ _get_state = attrgetter("state")
 
 class DownlinkQueue(Struct, gc=False):
     address: str = ""  # The address is empty for a group, whose frames do not wait for each other.
-    downlinks: tuple[Downlink, ...] = ()  # These are the latest downlinks, the oldest first.
+    downlinks: tuple[Downlink, ...] = ()  # The latest downlinks, the oldest first.
     may_hold_unknown_item: bool = False  # Another node may have written one.
     needs_removal: bool = False  # The queue's item is superseded, and the server can delete it.
-    # This is an earlier downlink that probably answers the latest uplink.
+    # An earlier downlink that probably answers the latest uplink.
     carried_over: Downlink | None = None
     # This counts the consecutive uplinks that should have taken the same fragment, and did not.
     unsent_count: int = 0

@@ -20,12 +20,12 @@ from cuesta.reconciler.settings import DeliverySettings
 
 TYPICAL_LOSS = 0.09
 PRIOR_FRAME_COUNT = 400.0
-TYPICAL_PERSISTENCE = 0.5  # This is the probability that a loss follows a loss.
+TYPICAL_PERSISTENCE = 0.5  # The probability that a loss follows a loss.
 PRIOR_LOSS_COUNT = 10.0
 # This many uplinks collide per uplink heard, for each unit of load on a gateway's channel.
 COLLISION_FACTOR = 3.0
 OVERTAKING_FACTOR = 9.5  # This scales the share of later work that precedes a version's last collars.
-RECENT_EDIT_S = 340.0  # This is the time constant of an edit's weight in the extrapolation.
+RECENT_EDIT_S = 340.0  # The time constant of an edit's weight in the extrapolation.
 RUSH_FACTOR = 12.5  # This many collars are expected to get an edit, for each collar that recently got one.
 LAST_QUEUE_WEIGHT = 1.2
 RANGE_START = 0.61  # The range of the last collar is relative to its median time.
@@ -39,7 +39,7 @@ class Estimate(NamedTuple):
     """Seconds from now."""
 
     p90_s: float
-    last_s: float  # This is the median time for the last collar.
+    last_s: float  # The median time for the last collar.
     last_min_s: float
     last_max_s: float
 

@@ -22,7 +22,7 @@ _TYPICAL_DUTY_CYCLE_RATE = 0.3  # EU868 sustains this rate with RX2 at SF9.
 
 class GatewayReach(NamedTuple):
     uplink_fraction: float  # The gateway can answer this fraction of the version's uplinks.
-    success_probability: float  # This is the probability that its downlink is strong enough.
+    success_probability: float  # The probability that its downlink is strong enough.
     max_frame_rate: float  # The rates of this class are per second.
     duty_cycle_rate: float
 

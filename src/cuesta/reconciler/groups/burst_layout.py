@@ -28,7 +28,7 @@ MAX_WINDOW_COUNT = 4  # Members open more than two only on lossy links.
 WINDOW_SPACING_MS = 1200  # The Things Stack needs more than a second between the frames of one session.
 MIN_CHANNEL_COUNT = 3  # Every region has this many uplink channels.
 MAX_MEMBERS_PER_SLOT = 6  # A gateway has eight demodulators.
-MAX_FRAME_DURATION_MS = 700  # This is the longest airtime of a group frame.
+MAX_FRAME_DURATION_MS = 700  # The longest airtime of a group frame.
 
 _RX2_TIMEOUT_MS = 400  # An empty RX2 window has closed after this time at any data rate.
 _MAX_WINDOW_SPACING_MS = 2400

@@ -8,7 +8,7 @@ from cuesta.reconciler.groups.roster import CYCLE_S
 from cuesta.reconciler.scheduling.expected_uplinks import TRANSFER_INTERVAL_S
 
 _MAX_CYCLE_FAILURE = 0.9
-_LOSS_WEIGHT = 0.5  # This is fitted in journal/completion-estimate.md.
+_LOSS_WEIGHT = 0.5  # Fitted in journal/completion-estimate.md.
 _FREE_QUEUE_S = 450.0  # Group frames that their gateways can send within this time do not wait.
 
 

@@ -32,7 +32,7 @@ _SMALL_MEMBER_COUNT = 8
 _MAX_SMALL_GROUP_COUNT = 2  # A herd with more small groups has them merged.
 
 _Result = TypeVar("_Result")
-# This is a computation that yields after each short step. Uplinks may be handled between its steps.
+# A computation that yields after each short step. Uplinks may be handled between its steps.
 _Steps = Generator[None, None, _Result]
 
 
@@ -48,7 +48,7 @@ class _Partition(NamedTuple):
 
 class Formation:
     def __init__(self, settings: DeliverySettings, roster: Roster, links: GroupLinks) -> None:
-        # This is the queue address of the latest uplink. It identifies the server's application.
+        # The queue address of the latest uplink. It identifies the server's application.
         self.queue_address = ""
         self.network_dev_euis: Container[str] | None = None  # None stands for all collars.
         self._roster = roster

@@ -19,7 +19,7 @@ from cuesta.reconciler.downlinks.sent_events import SentEvents
 from cuesta.reconciler.links.windows import Window
 from cuesta.reconciler.settings import DeliverySettings
 
-_PREFERRED_MARGIN_DB = 10.0  # This is the default of ChirpStack's `gateway_prefer_min_margin`.
+_PREFERRED_MARGIN_DB = 10.0  # The default of ChirpStack's `gateway_prefer_min_margin`.
 # The Things Stack selects RX2 from 0.33 s before RX1 opens, for one second. The delay counts from the
 # webhook's arrival, which follows the uplink whatever the clocks say, so the enqueue is never early.
 _RX2_ENQUEUE_OFFSET_S = -0.25
@@ -183,7 +183,7 @@ class Router:
     ) -> Route | None:
         gateway = self._table[reception.gateway_id]
         if gateway.get_free_frame_count(now + windows[-1].offset_s) < 1:
-            return None  # This is the usual case during a rollout. An earlier window has no more free frames.
+            return None  # The usual case during a rollout. An earlier window has no more free frames.
         slot_counts = [
             max(self._gateways.get_free_airtime_s(gateway, window.sub_band, now, is_release), 0)
             // window.compute_airtime_s(payload_bytes)

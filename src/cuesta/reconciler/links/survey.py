@@ -35,7 +35,7 @@ class CollarObservation(Struct, frozen=True, array_like=True, gc=False):
     dev_eui: str
     frequency_hz: int
     spreading_factor: int
-    signals_dbm: dict[str, float]  # These are the signals of the collar's latest uplink, by gateway id.
+    signals_dbm: dict[str, float]  # The signals of the collar's latest uplink, by gateway id.
     has_heard_group: bool = False
 
 
@@ -61,7 +61,7 @@ class LinkSurvey:
     def __init__(self) -> None:
         self._sample_size = _INITIAL_SAMPLE_SIZE
         self.counts = LinkCounts()
-        # These are the frequencies of each sampled collar's first uplink.
+        # The frequencies of each sampled collar's first uplink.
         self.frequencies_hz: set[int] = set()
         self._links: dict[str, _Link] = {}
 

@@ -26,7 +26,7 @@ class Window(Struct, frozen=True, gc=False):
     data_rate: DataRate
     sub_band: SubBand
     payload_limit: int
-    # This is the uplink signal at which half of the downlinks arrive. Path loss is equal in both directions.
+    # The uplink signal at which half of the downlinks arrive. Path loss is equal in both directions.
     threshold_dbm: float
     # After a frame, the sub-band is blocked for a multiple of its airtime.
     off_time_factor: float  # The next window is tried instead.

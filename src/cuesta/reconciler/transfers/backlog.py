@@ -10,7 +10,7 @@ class Backlog:
     def __init__(self, gateways: RanchGateways) -> None:
         self.by_collar: dict[str, Delivery] = {}
         self.by_version: dict[int, dict[str, Delivery]] = {}
-        # This is the highest number of deliveries that each version has had.
+        # The highest number of deliveries that each version has had.
         self.peak_counts: dict[int, int] = {}
         self._gateways = gateways
         gateways.clear_pending()

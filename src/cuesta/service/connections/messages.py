@@ -10,7 +10,7 @@ from cuesta.service.settings import NODE_ADDRESS_PATTERN
 from cuesta.service.webhooks.webhook import Priority
 
 INGRESS_PATH = "/internal/ingress-2"  # Raise the number after an incompatible change of a message or event.
-MAX_MESSAGE_BYTES = 2**27  # This is above a whole credit of the largest webhooks.
+MAX_MESSAGE_BYTES = 2**27  # Above a whole credit of the largest webhooks.
 PLACEMENT_PROCEDURE = "get_placement"
 MAX_TAKEOVER_AGE_S = 3600.0  # A ranch with any reporting collar is used far more often than this.
 
@@ -71,7 +71,7 @@ class Request(Struct, omit_defaults=True):
     changed_ranch_ids: list[str] = []  # A peer has committed changes of these ranches.
     is_shedding: bool = False  # The sender is refusing some of this node's webhooks.
     has_late_receipts: bool = False  # Even receipts and escapes are waiting for credit.
-    # These are the outcomes of the webhooks that an ingress has answered itself.
+    # The outcomes of the webhooks that an ingress has answered itself.
     outcome_counts: dict[str, int] = {}
     # An ingress relays these two, because the node may be cut off from its peers (`ingress.relay`).
     peer_statuses: list[NodeStatus] = []

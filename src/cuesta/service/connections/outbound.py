@@ -73,7 +73,7 @@ class OutboundConnection:
         outcomes: OutcomeCounts,
     ) -> None:
         self.address = address
-        self.status: NodeStatus | None = None  # This is None unless the node is reachable.
+        self.status: NodeStatus | None = None  # None unless the node is reachable.
         self.peer_addresses: list[str] = []  # The nodes that this one knew of at its latest status.
         self.failure_reason = "no connection was attempted"
         # If this is true, a server answers at the address but refuses this path and token.

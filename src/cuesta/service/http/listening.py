@@ -12,7 +12,7 @@ from cuesta.service.overload import LISTEN_QUEUE_LENGTH
 # This exceeds the timeouts of nginx and of both network servers, so that the client closes first.
 KEEP_ALIVE_TIMEOUT_S = 100
 LAME_DUCK_S = 1  # Requests are still served, and each response closes its connection.
-# This is above the database timeout. It ends event streams, which clients resume.
+# Above the database timeout. It ends event streams, which clients resume.
 GRACEFUL_SHUTDOWN_TIMEOUT_S = 6
 _LISTENER_COUNT = 64
 

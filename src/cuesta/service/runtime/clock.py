@@ -51,11 +51,11 @@ class VerifiedClock:
 
     def __init__(self, source: Clock) -> None:
         self._source = source
-        # These are the bounds of the database's clock minus the monotonic clock.
+        # The bounds of the database's clock minus the monotonic clock.
         self.offset_bounds_s = (-inf, inf)
         self._skewed_until = self._outvoted_until = 0.0
-        self._agreed_bounds_s = (-inf, inf)  # These are the latest bounds that the system clock agreed with.
-        self._stepped_at = -inf  # This is when this node last saw the database's clock step.
+        self._agreed_bounds_s = (-inf, inf)  # The latest bounds that the system clock agreed with.
+        self._stepped_at = -inf  # When this node last saw the database's clock step.
         self._agreement_times: dict[str, float] = {}  # This has each peer's latest report without skew.
         self._peer_reports: dict[str, tuple[float, float]] = {}  # Each has its expiry time and its vote.
 

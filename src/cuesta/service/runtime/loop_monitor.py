@@ -16,7 +16,7 @@ _MAX_BUSY_STALL_S = 5.0  # After a longer stall, a client can have given up.
 # A mean covers about half a second.
 _SAMPLE_WEIGHT = 0.1
 _CONTENTION_INTERVAL_S = 1.0
-_MAX_WAIT_RATIO = 0.4  # This is the wait for a CPU, relative to the time on one.
+_MAX_WAIT_RATIO = 0.4  # The wait for a CPU, relative to the time on one.
 _MAX_STATISTICS_BYTES = 128
 
 
@@ -77,7 +77,7 @@ class LoopMonitor:
         on_pause: Callable[[float], None],
     ) -> None:
         self.is_overloaded = False  # Some of this node's webhooks are being shed.
-        self.disturbed_at = -inf  # This is the time of the latest overload or pause.
+        self.disturbed_at = -inf  # The time of the latest overload or pause.
         self.overloaded_at = -inf
         self.mean_lag_s = 0.0
         self.mean_queue_length = 0.0
@@ -86,7 +86,7 @@ class LoopMonitor:
         self._on_pause = on_pause
         self._ticked_at = time.monotonic()
         self._pause = NO_PAUSE
-        self.runnable_time_s = _read_runnable_time_s()  # This is the value at the latest tick.
+        self.runnable_time_s = _read_runnable_time_s()  # The value at the latest tick.
 
     @property
     def is_busy(self) -> bool:

@@ -39,7 +39,7 @@ class SourceList(Struct, frozen=True):
 
 
 class WebhookSource(NamedTuple):
-    token_digest: str  # This is empty for the default network.
+    token_digest: str  # Empty for the default network.
     dialect: Dialect
     ranch_prefix: str
     parse_webhook: WebhookParser

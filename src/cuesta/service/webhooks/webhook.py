@@ -13,10 +13,10 @@ from cuesta.service.http.asgi import HttpError
 class Priority(IntEnum):
     """Under overload, webhooks are shed in this order."""
 
-    COPY = 0  # This is another gateway's copy of an uplink.
-    IDLE = 1  # This is a report that yields only a position.
-    DELIVERY = 2  # This is a report that could get a fragment, or an event of a downlink.
-    DURABLE = 3  # This is a report with a new receipt or an escape.
+    COPY = 0  # Another gateway's copy of an uplink.
+    IDLE = 1  # A report that yields only a position.
+    DELIVERY = 2  # A report that could get a fragment, or an event of a downlink.
+    DURABLE = 3  # A report with a new receipt or an escape.
 
 
 class Webhook(Struct, gc=False):
@@ -26,11 +26,11 @@ class Webhook(Struct, gc=False):
     event: NetworkEvent
     priority: Priority
     respond: Callable[[HttpError | None], None]
-    arrived_at: float  # This is the arrival time at this process, on its monotonic clock.
+    arrived_at: float  # The arrival time at this process, on its monotonic clock.
     is_forwarded: bool = False  # If this is true, a peer sent the webhook, so it must be handled here.
     on_dequeue: Callable[[], None] | None = None  # A node calls this before it handles or sheds the webhook.
     send_count: int = 0
-    source: str = ""  # This is the `token_digest` of the WebhookSource.
+    source: str = ""  # The `token_digest` of the WebhookSource.
 
 
 get_priority = attrgetter("priority")

@@ -87,7 +87,7 @@ class EstimateAccuracy(Struct, frozen=True):
     within_25_percent_ratio: float | None
     p90_within_25_percent_ratio: float | None
     last_within_range_ratio: float | None
-    unsuperseded_edit_count: int  # This is the denominator of the last two ratios.
+    unsuperseded_edit_count: int  # The denominator of the last two ratios.
 
 
 class Timeline(Struct, frozen=True):

@@ -25,7 +25,7 @@ from cuesta.simulator.report.timeline import build_timeline
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.results import AssignmentResult, CellResult, EditResult, HandoverCounts
 
-# This is the current of an SX1262 at 14 dBm. A collar that transmits with more power spends a smaller share
+# The current of an SX1262 at 14 dBm. A collar that transmits with more power spends a smaller share
 # on receiving.
 TRANSMIT_CURRENT_MA = 25.5
 RECEIVE_CURRENT_MA = 4.6

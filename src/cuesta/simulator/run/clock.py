@@ -23,7 +23,7 @@ from cuesta.simulator.world.messages import Output
 _DEFERRED_LEAD_S = 0.1  # Deferred tasks start this long before a sleep ends, and so finish before it.
 _MAX_SLEEP_S = 1.0
 _MAX_SKIP_S = 10.0  # This keeps a cell without webhooks from blocking the event loop.
-_LOCKSTEP_INTERVAL_S = 0.5  # This is wall-clock time, well below the console's refresh interval.
+_LOCKSTEP_INTERVAL_S = 0.5  # Wall-clock time, well below the console's refresh interval.
 
 # A waiter is a simulated time, a tie-breaker and the future to resolve.
 _Waiter = tuple[float, int, asyncio.Future[None]]
@@ -88,7 +88,7 @@ class CellClock:
         self._wakeup = asyncio.Event()
         self._failure: BaseException | None = None
         self._is_running = False
-        self._wall_origin = 0.0  # This is the monotonic time that corresponds to simulated time 0.
+        self._wall_origin = 0.0  # The monotonic time that corresponds to simulated time 0.
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         if self._deferred:

@@ -15,7 +15,7 @@ class RealServer(Protocol):
 
     url: str
     key: str
-    broker_url: str | None  # This is the URL of ChirpStack's MQTT broker.
+    broker_url: str | None  # The URL of ChirpStack's MQTT broker.
 
     def open_cell(
         self, context: CellContext, synchronize: Callable[[], float]

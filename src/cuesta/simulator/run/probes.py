@@ -36,7 +36,7 @@ class SuccessLog:
     """The monotonic times at which one kind of probe succeeded on one ranch."""
 
     def __init__(self) -> None:
-        self.latest_start = 0.0  # This is the latest start time of any successful probe.
+        self.latest_start = 0.0  # The latest start time of any successful probe.
         self._times: list[float] = []
 
     def record_success(self, started_at: float, succeeded_at: float) -> None:

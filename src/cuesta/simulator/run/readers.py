@@ -19,7 +19,7 @@ from cuesta.simulator.world.layout import RanchLayout
 STATUS_READS_PER_SECOND = 25  # The rate applies on each node, in wall-clock time.
 _RECENT_READ_PROBABILITY = 0.8  # A stale or premature status is most likely just around a change.
 _READ_BACK_SERVER = "load balancer"
-_CONTACT_WRITE_DELAY_S = 4.0  # This is eight times the interval between batches of contacts.
+_CONTACT_WRITE_DELAY_S = 4.0  # Eight times the interval between batches of contacts.
 _CONTACT_TIMEOUT_S = 10.0
 _CONTACT_POLL_INTERVAL_S = 0.2
 _CONTACT_RECOVERY_S = 3600.0  # Every reachable collar is heard again within this simulated time.

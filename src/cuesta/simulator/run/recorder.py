@@ -22,7 +22,7 @@ from cuesta.simulator.world.messages import (
 )
 from cuesta.simulator.world.results import GatewayResult
 
-# This is small enough that several nodes are asked about a collar while its status changes.
+# Small enough that several nodes are asked about a collar while its status changes.
 _RECENT_COLLAR_COUNT = 4
 _FAULT_EVENT_TYPES: dict[str, type[events.StorageLoss | events.WrongClock | events.Theft]] = {
     "storage_loss": events.StorageLoss,
@@ -36,14 +36,14 @@ class Recorder(SegmentWriter):
         super().__init__(path)
         self.retained_webhooks: list[Webhook] = []  # The backend accepted these webhooks.
         self._retains_webhooks = retains_webhooks
-        # These are the ranch ids and DevEUIs of the collars whose status is about to change or has just
+        # The ranch ids and DevEUIs of the collars whose status is about to change or has just
         # changed.
         self.recent_collars: deque[tuple[str, str]] = deque(maxlen=_RECENT_COLLAR_COUNT)
         self.registered_dev_euis: set[str] = set()
-        self.last_response_at = 0.0  # This is the monotonic time of the latest webhook's response.
+        self.last_response_at = 0.0  # The monotonic time of the latest webhook's response.
         self.operated_ranch_ids: set[str] = set()
         self._reported_versions: set[tuple[str, int, int]] = set()
-        # These are the reports of the newest accepted run, by DevEUI.
+        # The reports of the newest accepted run, by DevEUI.
         self._latest_reports: dict[str, ReportedState] = {}
         self._reported_runs: set[tuple[str, int, bool]] = set()
 

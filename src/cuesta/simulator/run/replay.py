@@ -18,7 +18,7 @@ from cuesta.simulator.world.messages import Webhook
 from cuesta.simulator.world.randomness import create_stream
 
 _CONNECTIONS_PER_NODE = 4
-_SNAPSHOT_INTERVAL_S = 2.0  # This is four times the interval between batches of contacts.
+_SNAPSHOT_INTERVAL_S = 2.0  # Four times the interval between batches of contacts.
 _MAX_SNAPSHOT_COUNT = 10
 # Such a field depends on the time since the last contact, and so can change without any webhook.
 _TIME_DEPENDENT_FIELDS = {"probable_cause"}

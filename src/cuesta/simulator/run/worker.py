@@ -59,11 +59,11 @@ class WorkerPlan(Struct, frozen=True):
     segment_path: Path
     queue_api_key: str
     concurrent_cell_count: int  # This many accelerated cells may have requests outstanding at once.
-    status_interval_s: float  # This is the mean time between this worker's reads from one node.
+    status_interval_s: float  # The mean time between this worker's reads from one node.
     replays_webhooks: bool
     real_server: RealServer | None
-    node_clock: SharedClock | None  # This is None in real time, when the nodes read the system clock.
-    network_id: str = DEFAULT_NETWORK_ID  # This is the scenario's.
+    node_clock: SharedClock | None  # None in real time, when the nodes read the system clock.
+    network_id: str = DEFAULT_NETWORK_ID  # The network's id in the scenario.
     # The backend knows this worker's server under this id. None selects the nodes' variables.
     stored_network_id: str | None = None
     queue_address: tuple[str, int] = (LOOPBACK_HOST, 0)  # Port 0 selects a free one.

@@ -23,7 +23,7 @@ from cuesta.lorawan.regions import Channel
 
 CONNECT_TIMEOUT_S = 12.0  # This allows three keep-alive datagrams.
 _KEEP_ALIVE_INTERVAL_S = 5.0  # The reference forwarder uses the same interval.
-_MAX_WINDOW_DELAY_S = 16  # This is the time of RX2 after the longest RX1 delay.
+_MAX_WINDOW_DELAY_S = 16  # The time of RX2 after the longest RX1 delay.
 _TICKS_PER_SECOND = 1_000_000
 _TIMESTAMP_MODULUS = 1 << 32
 _PROTOCOL_VERSION = 2
@@ -44,7 +44,7 @@ class _TransmitPacket(msgspec.Struct):
     # The limit is 255 bytes in base64, with optional padding.
     data: Annotated[str, msgspec.Meta(max_length=340)]
     tmst: int = 0
-    tmms: int | None = None  # This is GPS time in milliseconds.
+    tmms: int | None = None  # GPS time in milliseconds.
 
 
 class _PullResponse(msgspec.Struct):
@@ -84,7 +84,7 @@ class PacketForwarder(asyncio.DatagramProtocol):
     def __init__(self, eui: str) -> None:
         self.is_online = True
         self.connected = asyncio.Event()
-        self.gps_origin_s: float | None = None  # This is the GPS time at which the gateway's clock showed 0.
+        self.gps_origin_s: float | None = None  # The GPS time at which the gateway's clock showed 0.
         self.handle_timed_request: Callable[[TimedRequest], TransmitStatus] = lambda request: "TOO_LATE"
         self._last_uplink_s = 0.0
         self._eui = bytes.fromhex(eui)

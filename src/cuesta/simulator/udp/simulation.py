@@ -34,9 +34,9 @@ from cuesta.simulator.world.layout import CellLayout, build_layout
 
 class ServerSettings(NamedTuple):
     access: ServerAccess
-    owner_id: str  # This is the user (The Things Stack) or tenant (ChirpStack) that owns the simulated fleet.
+    owner_id: str  # The user (The Things Stack) or tenant (ChirpStack) that owns the simulated fleet.
     gateway_address: tuple[str, int]
-    webhook_host: str  # This is a local address to which the server can connect.
+    webhook_host: str  # A local address to which the server can connect.
 
 
 class _ProvisionedCell(NamedTuple):

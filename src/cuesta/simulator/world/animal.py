@@ -30,7 +30,7 @@ class Animal:
         self.position = home
         self.point = projection.to_point(home)
         self.downed_at_s = inf  # It does not move from this time on.
-        self.is_restrained = True  # This is false while its collar gives no stimuli.
+        self.is_restrained = True  # False while its collar gives no stimuli.
         self._home = home
         self._range_m = range_m
         self._projection = projection

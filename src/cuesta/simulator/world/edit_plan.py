@@ -27,7 +27,7 @@ from cuesta.simulator.world.randomness import create_stream
 
 class AreaRelease(Struct, frozen=True):
     area: Ring
-    herd_count: int  # These are the herds of all ranches that the area must select.
+    herd_count: int  # The herds of all ranches that the area must select.
 
 
 class PlannedEdit(Struct, frozen=True):
@@ -37,14 +37,14 @@ class PlannedEdit(Struct, frozen=True):
     cell_index: int
     ranch_id: str
     herd_id: str
-    at_s: float  # This is the time of the farmer's first attempt.
+    at_s: float  # The time of the farmer's first attempt.
     ring: Ring  # The ring is empty for a release.
     urgent: bool
     activate_at_s: float | None
     measured: bool
-    loop: tuple[Paddock, ...] = ()  # This is set on the first edit of the herd that has shape "rotate".
+    loop: tuple[Paddock, ...] = ()  # Set on the first edit of the herd that has shape "rotate".
     is_release: bool = False
-    area_release: AreaRelease | None = None  # This is set if the staff release the herd.
+    area_release: AreaRelease | None = None  # Set if the staff release the herd.
     stolen_dev_euis: tuple[str, ...] = ()  # Only the first edit of a herd has them.
 
     @property

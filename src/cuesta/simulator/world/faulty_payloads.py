@@ -20,7 +20,7 @@ from cuesta.simulator.scenario import CollarSettings
 from cuesta.simulator.world.mac import ApplicationPayload
 from cuesta.simulator.world.randomness import draw_event
 
-OTHER_PORT = 202  # This is the port of LoRaWAN clock synchronization.
+OTHER_PORT = 202  # The port of LoRaWAN clock synchronization.
 
 
 def draw_faulty_payload(

@@ -13,7 +13,7 @@ from cuesta.simulator.world.randomness import create_stream
 from cuesta.simulator.world.results import GatewayResult
 
 DEMODULATOR_COUNT = 8
-TRANSMIT_GUARD_S = 0.0325  # This is the packet forwarder's minimum gap between two transmissions.
+TRANSMIT_GUARD_S = 0.0325  # The packet forwarder's minimum gap between two transmissions.
 
 _MAX_COUNTER_DRIFT = 20e-6
 

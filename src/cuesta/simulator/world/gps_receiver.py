@@ -24,7 +24,7 @@ class GpsReceiver:
         self._estimated_error_m = min(max(ceil(sqrt(2) * self._error_m), MIN_FIX_ERROR_M), MAX_FIX_ERROR_M)
         self._counts = context.rollout.handovers
         self._fix_time_s = 0.0
-        self._was_contained = False  # This is the state before the latest fix.
+        self._was_contained = False  # The state before the latest fix.
         self._is_handover_open = False
         self._has_started_handover = False  # This describes the latest activation.
         self._margin_passed_s = inf
@@ -67,7 +67,7 @@ class GpsReceiver:
             and self._margin_passed_s == inf
             and is_beyond_margin(animal.point, flash.active.fence, flash.open_fences)
         ):
-            # This is the earliest time at which the animal can have passed the margin.
+            # The earliest time at which the animal can have passed the margin.
             self._margin_passed_s = self._fix_time_s
         is_stimulated = self._was_contained and self._collar.enforcer.containment is Containment.ESCAPED
         if is_stimulated and isinstance(self._collar, Protocol3Collar):

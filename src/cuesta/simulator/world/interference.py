@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from cuesta.lorawan.airtime import DataRate
 
-# These are the signal-to-interference thresholds in dB after Goursaud and Gorce (2015), as in the ns-3
+# The signal-to-interference thresholds in dB after Goursaud and Gorce (2015), as in the ns-3
 # LoRaWAN module. Keys are the spreading factor of the signal, then that of the interferer.
 INTER_SF_THRESHOLDS_DB = {
     7: {8: -16, 9: -18, 10: -19, 11: -19, 12: -20},

@@ -22,7 +22,7 @@ class ReportedRecords(NamedTuple):
 
     time_s: float
     position: Point | None  # This and the next are None unless the report has them.
-    stimulus_counts: tuple[int, int] | None = None  # These are the cues and the pulses.
+    stimulus_counts: tuple[int, int] | None = None  # The cues and the pulses.
     is_motionless: bool = False
     is_pulse_limit_reached: bool = False
 
@@ -32,7 +32,7 @@ class ReportedState(NamedTuple):
 
     confirmed_version: int
     stored_version: int
-    containment: Containment | None = None  # This is None if the report has no active version.
+    containment: Containment | None = None  # None if the report has no active version.
     run_number: int = 0  # This increases with each change of the reported containment.
     is_faulty: bool = False  # The payload is forged or random, so the backend may believe or discard it.
     escape_count: int | None = None  # Only protocol 3 has it. It rises at each escape and each return.
@@ -133,7 +133,7 @@ class MulticastRequest(Struct, frozen=True):
     phy_payload: bytes
     channel: Channel
     transmit_at: float
-    gateway_ids: tuple[str, ...]  # These are the ids that the network server uses.
+    gateway_ids: tuple[str, ...]  # The ids that the network server uses.
     context: bytes = b""  # If set, the frame starts `delay_s` after this value of the gateway's counter.
     delay_s: float = 0.0
     # Only The Things Stack is told the remaining fields.
@@ -147,7 +147,7 @@ class LoggedFrame(Struct, frozen=True, gc=False):
     timestamp: float  # This time is on the server's clock.
     frame_type: LoggedFrameType
     channel: Channel
-    gateway_eui: str = ""  # This is the gateway of a downlink.
+    gateway_eui: str = ""  # The gateway of a downlink.
     frame_counter: int = 0
     mac_command_bytes: int = 0
     port: int | None = None
@@ -165,10 +165,10 @@ class QueueResponse(Struct, frozen=True, gc=False):
 
     status: Literal[200, 400, 403, 404, 409, 429, 503]  # 409 means that an item with that id is queued.
     delay_s: float = 0.0
-    item_id: str = ""  # This is the id of the last item.
-    queue: tuple[QueueItem, ...] = ()  # This is the queue as it was before the request.
+    item_id: str = ""  # The id of the last item.
+    queue: tuple[QueueItem, ...] = ()  # The queue as it was before the request.
     retry_after_s: float = 0.0
     downlink_counter: int = 0
     frame_log: tuple[LoggedFrame, ...] = ()
-    # These are the answers to a command through ChirpStack's broker.
+    # The answers to a command through ChirpStack's broker.
     gateway_statuses: tuple[GatewayStatus, ...] = ()

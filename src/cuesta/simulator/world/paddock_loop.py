@@ -31,7 +31,7 @@ class Paddock(Struct, frozen=True):
 
     ring: Ring
     center: Position
-    opening: Position  # This is the middle of the edge that this paddock shares with the next one.
+    opening: Position  # The middle of the edge that this paddock shares with the next one.
 
 
 def draw_loop(

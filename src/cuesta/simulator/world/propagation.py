@@ -6,7 +6,7 @@ from random import Random
 from cuesta.simulator.scenario import RadioSettings
 from cuesta.simulator.world.projection import Position
 
-MIN_DISTANCE_M = 10.0  # This is the height of a gateway's mast.
+MIN_DISTANCE_M = 10.0  # The height of a gateway's mast.
 
 
 def compute_path_loss_db(distance_m: float, radio: RadioSettings) -> float:

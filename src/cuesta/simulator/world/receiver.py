@@ -8,7 +8,7 @@ from cuesta.protocol.v3.bursts import GroupWindow
 from cuesta.simulator.world.interference import Signal
 from cuesta.simulator.world.results import RadioUse
 
-CLASS_A_TOLERANCE_S = 0.01  # This is the timing error for which LoRaMac-node sizes RX1 and RX2 by default.
+CLASS_A_TOLERANCE_S = 0.01  # The timing error for which LoRaMac-node sizes RX1 and RX2 by default.
 
 # The receiver needs this many symbols of a preamble that starts at the end of the tolerance.
 _DETECTION_SYMBOL_COUNT = 4

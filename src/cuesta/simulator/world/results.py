@@ -24,11 +24,11 @@ class AssignmentResult(Struct, frozen=True, gc=False):
     delivered_at_s: float
     enforced_at_s: float
     fragment_count: int  # That of the version's shortest body, or 0 if the collar received none.
-    first_uplink_s: float  # This is the phase of the collar's idle reports.
-    spreading_factor: int  # This is the spreading factor at the start of the run.
+    first_uplink_s: float  # The phase of the collar's idle reports.
+    spreading_factor: int  # The spreading factor at the start of the run.
     is_protocol_1: bool = False
-    has_groups: bool = False  # This is the firmware's capability, whether or not the collar is a member.
-    # This is true if a group frame brought a fragment of exactly this version.
+    has_groups: bool = False  # The firmware's capability, whether or not the collar is a member.
+    # True if a group frame brought a fragment of exactly this version.
     has_group_fragment: bool = False
     first_report_at_s: float = inf  # The collar's first uplink after the save started, heard or not.
     first_fragment_at_s: float = inf
@@ -104,8 +104,8 @@ class HandoverCounts(Struct):
 class LinkResult(Struct, frozen=True):
     """A collar's widest reach, of those at each of its herd's edits and at the end of the run."""
 
-    losses_db: list[float]  # This is the lowest mean loss to each gateway.
-    spreading_factor: int  # This is the collar's highest spreading factor.
+    losses_db: list[float]  # The lowest mean loss to each gateway.
+    spreading_factor: int  # The collar's highest spreading factor.
 
 
 class CellResult(Struct, frozen=True):

@@ -59,7 +59,7 @@ class _CollarProgress:
     pending_edits: list["_EditProgress"] = field(default_factory=list)
     scheduled_edits: list["_EditProgress"] = field(default_factory=list)
     has_measured_edit: bool = False
-    required_version: int = 0  # This is the highest version that the backend is known to have assigned.
+    required_version: int = 0  # The highest version that the backend is known to have assigned.
     has_lost_fence: bool = False
     # It enforces a version above that of a move which is not yet due, so that move will come under another.
     awaits_reissued_move: bool = False
@@ -70,7 +70,7 @@ class _CollarProgress:
 @dataclass(eq=False, slots=True)
 class _EditProgress:
     edit: PlannedEdit
-    # This is the herd's live list until the first attempt, and a copy after it.
+    # The herd's live list until the first attempt, and a copy after it.
     collars: list[_CollarProgress]
     version: float = inf
     saved_at_s: float = inf

@@ -19,7 +19,7 @@ from cuesta.storage.plans.announcements import list_announced_collars
 from cuesta.storage.ranches.event_log import NewEvent
 
 _IS_UNCHECKED = "unfenced_since > coalesce(checked_unfenced_since, 0)"
-# This is true for a row of `contacts` that `find_unfenced_events` must see again, because its fix was
+# True for a row of `contacts` that `find_unfenced_events` must see again, because its fix was
 # invalid.
 AWAITS_UNFENCED_CHECK = f"({REPORTED_CONTAINMENT} = {Containment.NOT_ENTERED} AND {_IS_UNCHECKED})"
 

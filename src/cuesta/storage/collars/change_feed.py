@@ -42,7 +42,7 @@ class Position(Struct, frozen=True, array_like=True):
     """A pass reads, page by page, what has changed after `since`: everything if that is None."""
 
     since: Checkpoint | None = None
-    pass_start: Checkpoint | None = None  # This is None before the first page.
+    pass_start: Checkpoint | None = None  # None before the first page.
     after: Annotated[str, Meta(pattern=r"\A[0-9A-F]{0,16}\Z")] = ""
 
 
@@ -57,7 +57,7 @@ class Snapshot(NamedTuple):
     """Identifies the transactions that a read sees."""
 
     counter_floor: int
-    time: float  # This is a time of the database's clock.
+    time: float  # A time of the database's clock.
     horizon: int  # All transactions below this id are visible, and none from `next_id` on.
     next_id: int
     running_ids: tuple[int, ...]

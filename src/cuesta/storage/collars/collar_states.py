@@ -30,8 +30,8 @@ JOIN_CONTACTS = """
     LEFT JOIN LATERAL (SELECT * FROM contacts WHERE dev_eui = c.dev_eui OFFSET 0) AS contacts USING (dev_eui)
 """
 
-RESTORED_AT = "(SELECT counter_floor / 1e6::float8 FROM installation)"  # This is 0 without a restore.
-# This is true for a collar of a restored backup or plan, until it confirms a version from after the restore.
+RESTORED_AT = "(SELECT counter_floor / 1e6::float8 FROM installation)"  # 0 without a restore.
+# True for a collar of a restored backup or plan, until it confirms a version from after the restore.
 IS_RESTORED = f"""(
     confirmed_version <= (SELECT version_floor FROM installation)
     AND (confirmed_version > 0 OR restored_version > 0 OR registered_at < {RESTORED_AT})
@@ -79,7 +79,7 @@ _format_fact_columns = f"""
 FACT_COLUMNS = _format_fact_columns(now="$2::float8")
 FACT_NAMES = ", ".join(CollarFacts._fields)
 
-# This is the version of the release that a retired collar `c` has yet to confirm, or NULL.
+# The version of the release that a retired collar `c` has yet to confirm, or NULL.
 RELEASE_VERSION = """CASE WHEN retired_at IS NOT NULL AND desired_version > confirmed_version THEN (
     SELECT version FROM versions v WHERE v.cohort_id = build_retired_cohort_id(c.dev_eui)
         AND version = desired_version AND withdrawn_at = 'Infinity'
@@ -99,7 +99,7 @@ IS_UNENFORCED = f"""(CASE
         THEN {HAS_FIX_WHILE_UNFENCED} OR seen_at >= unfenced_since + {NO_FIX_TIMEOUT_S}
     ELSE {REPORTED_CONTAINMENT} = {Containment.NO_FENCE}
 END IS TRUE)"""
-# This is 0 for a version that the collar's ranch has not assigned to it, because the number can be another's.
+# 0 for a version that the collar's ranch has not assigned to it, because the number can be another's.
 _OWN_REPORTED_VERSION = """CASE
     WHEN (reported_version = confirmed_version AND confirmed_version >= cohort_version)
         OR (SELECT v.ranch_id FROM find_assignment(c.dev_eui, reported_version) v) = c.ranch_id
@@ -146,12 +146,12 @@ class Collar(Struct, frozen=True, gc=False):
     latitude: int | None
     position_at: float | None
     battery_percent: int | None
-    containment: int | None  # This is a `Containment` value, for the fence of `reported_version`.
+    containment: int | None  # A `Containment` value, for the fence of `reported_version`.
     reported_version: int | None
     gateway_id: str | None
     fragment_count: int | None
     capabilities: int | None
-    handover: int | None  # This is a `HandoverState` value.
+    handover: int | None  # A `HandoverState` value.
     is_authenticated: bool | None
     firmware_version: int | None
     is_key_rotation_pending: bool
@@ -172,7 +172,7 @@ class Collar(Struct, frozen=True, gc=False):
         return get_collar_readiness(self.facts, self.due_version) == "ready"
 
 
-# This is true for a row of `cohorts` whose due version has a fence.
+# True for a row of `cohorts` whose due version has a fence.
 IS_FENCE_DUE = """coalesce((
     SELECT fence <> '' FROM versions v JOIN edits USING (edit_id)
     WHERE v.cohort_id = cohorts.cohort_id AND v.version = cohorts.versions[1]

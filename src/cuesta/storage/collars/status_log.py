@@ -16,7 +16,7 @@ from cuesta.storage.collars.change_feed import Snapshot
 from cuesta.storage.connection.database import Connection, Database
 
 RETENTION_S = 20.0  # An entry is kept for at least this long after its commit.
-# This is for a transaction that writes `contact_log` itself, and for a restore, which resets every view.
+# For a transaction that writes `contact_log` itself, and for a restore, which resets every view.
 SUSPEND_STATUS_LOG = "SELECT set_config('cuesta.suspends_status_log', 'on', true)"
 
 _IS_NEW = "(transaction_id >= $1 OR transaction_id = ANY ($2))"

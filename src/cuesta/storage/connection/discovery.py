@@ -42,8 +42,8 @@ class PrimaryFinder:
     """Polls each standby on one connection. New ones would take the CPU that a failover needs."""
 
     def __init__(self, url: str, pool_size: int) -> None:
-        self.primary: Primary | None = None  # This is the latest one, which may be closed.
-        self.disk_full_at = -inf  # This is the monotonic time at which a primary last reported a full disk.
+        self.primary: Primary | None = None  # The latest one, which may be closed.
+        self.disk_full_at = -inf  # The monotonic time at which a primary last reported a full disk.
         self._discovery: asyncio.Task[Primary] | None = None
         self._next_discovery_time = 0.0
         self._urls = split_hosts(url)

@@ -117,7 +117,7 @@ class Primary:
     def __init__(self, url: str, control: Connection, pool_size: int) -> None:
         self.url = url
         self._control = control
-        # This is the time of the latest barrier, less the part that the server spent on it.
+        # The time of the latest barrier, less the part that the server spent on it.
         self.round_trip_s = inf
         self.admission = AdmissionQueue(pool_size)
         self._connections: dict[Connection, Settings | None] = {}  # None stands for unknown settings.

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
-# These are the fractions of a timeout that may pass in a queue. Without a bound, each transaction of a
+# The fractions of a timeout that may pass in a queue. Without a bound, each transaction of a
 # backlog starts just before its timeout, and none commits.
 MAX_QUEUE_FRACTION = 0.6
 MAX_QUEUE_FRACTION_AFTER_TIMEOUT = 0.1

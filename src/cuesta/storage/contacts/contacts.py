@@ -235,7 +235,7 @@ async def upsert_contacts(
         for contact in latest.values()
     ]
     async with database.write(reuses_plans=True, lock_timeout_s=lock_timeout_s) as connection:
-        # This is a separate statement, so that the snapshot of the upsert includes a transfer that held the
+        # A separate statement, so that the snapshot of the upsert includes a transfer that held the
         # lock.
         await connection.execute(
             """SELECT pg_advisory_xact_lock_shared(hashtext('contacts'), hashtext(ranch_id))

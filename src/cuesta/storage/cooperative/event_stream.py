@@ -40,10 +40,10 @@ _SELECT_EVENTS = """
 class EventFilter(NamedTuple):
     types: tuple[EventType, ...] = ()
     ranch_id: str | None = None
-    animal: str | None = None  # This is an ear tag or a DevEUI.
+    animal: str | None = None  # An ear tag or a DevEUI.
     since: float | None = None
     until: float | None = None
-    search: str | None = None  # This is part of an ear tag or a DevEUI.
+    search: str | None = None  # Part of an ear tag or a DevEUI.
 
 
 async def number_events(database: Database, waits_for_lock: bool = True) -> None:

@@ -20,7 +20,7 @@ class HerdFacts(NamedTuple):
     herd_id: str
     dev_euis: list[str]
     capabilities: list[int | None]
-    longitude: int | None  # This is the median longitude, in grid units.
+    longitude: int | None  # The median longitude, in grid units.
     latitude: int | None
     held_fences: tuple[Fence, ...]  # Most of the herd's collars hold these fences. The latest is first.
 

@@ -105,7 +105,7 @@ class _Rollout(NamedTuple):
     is_delayed: bool
     is_fully_announced: bool  # The edit has its `move_delayed`, and can have no other herd.
     waiting_count: int
-    completion_time: float | None  # This is None behind a silent gateway.
+    completion_time: float | None  # None behind a silent gateway.
 
 
 async def poll_health(

@@ -62,7 +62,7 @@ _SELECT_HERD_COLLARS = build_collar_query(
 @dataclass(frozen=True, slots=True)
 class RanchChanges:
     revision: int
-    # This is true for the first load, and after a restore: `collars` then replaces all that is known of the
+    # True for the first load, and after a restore: `collars` then replaces all that is known of the
     # ranch.
     is_complete: bool
     collars: list[CollarRecord]

@@ -114,9 +114,9 @@ class _Receipt(Struct, frozen=True, gc=False, omit_defaults=True):
     received_at: float
     gateway_ids: tuple[str, ...]
     has_handover: bool
-    # This is set if the tag covers only one fingerprint of the version's set of predecessors.
+    # Set if the tag covers only one fingerprint of the version's set of predecessors.
     previous_fingerprint: int | None
-    fingerprint: int  # This is the fence's fingerprint, reduced to fit an SQL integer.
+    fingerprint: int  # The fence's fingerprint, reduced to fit an SQL integer.
     # The database compares these with its own state, unless the tag was verified in the same transaction.
     owner_ranch_id: str | None = None
     owner_revision: int | None = None

@@ -89,18 +89,18 @@ class _Profile(NamedTuple):
     is_escaped: bool
     is_key_rotation_pending: bool
     is_stolen: bool
-    periods: str | None  # This is None if every unconfirmed version of the collar is of its present cohort.
+    periods: str | None  # None if every unconfirmed version of the collar is of its present cohort.
 
 
 class CohortPlan(NamedTuple):
     versions: Sequence[int] = (0,)  # The due version is first.
-    last_unplanned_version: int = 0  # This is the cohort's highest version that is not in `versions`.
+    last_unplanned_version: int = 0  # The cohort's highest version that is not in `versions`.
 
 
 class _Selection(NamedTuple):
     dev_eui: str  # This collar stands for all of its profile.
     pending: _Versions  # The collar has yet to confirm these versions.
-    held: _Versions  # This is empty if `pending` is.
+    held: _Versions  # Empty if `pending` is.
     superseded: _Versions = ()  # The collar can hold these unconfirmed versions, which its plan lacks.
 
 

@@ -19,9 +19,9 @@ _IS_UNFENCED = f"""(
     {REPORTED_CONTAINMENT} IN ({Containment.NO_FENCE}, {Containment.NOT_ENTERED})
     OR is_pulse_limit_reached IS TRUE
 )"""
-# This is true for a row of `contacts` whose unfenced period has started or ended.
+# True for a row of `contacts` whose unfenced period has started or ended.
 HAS_UNFENCED_CHANGE = f"({_IS_UNFENCED}) = (unfenced_since IS NULL)"
-_NO_DETAILS = "NULL, NULL, NULL, NULL, false"  # These are the fields of `Incident` from `version` on.
+_NO_DETAILS = "NULL, NULL, NULL, NULL, false"  # The fields of `Incident` from `version` on.
 # A collar can have reported during a recording gap. $4 is the current time less `SILENCE_S`.
 _IS_UNPROVEN_SILENCE = f"""(kind = 'silent' AND (
     SELECT least(periods.ended_at, $4 + {SILENCE_S}) - periods.started_at - sum(
@@ -86,7 +86,7 @@ class Incident(NamedTuple):
     dev_eui: str
     kind: IncidentKind
     started_at: float
-    ended_at: float  # This is infinite while the incident lasts.
+    ended_at: float  # Infinite while the incident lasts.
     version: int | None
     position: list[int] | None
     end_position: list[int] | None

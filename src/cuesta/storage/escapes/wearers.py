@@ -13,7 +13,7 @@ from cuesta.storage.connection.database import Connection
 from cuesta.storage.plans.versions import fetch_assignments
 from cuesta.storage.ranches.event_log import NewEvent
 
-# This is true if the collar has another animal in the period `p` than in the period `former` before it.
+# True if the collar has another animal in the period `p` than in the period `former` before it.
 IS_REUSE = """(
     former.end_reason IN ('retired', 'replaced', 'transferred') OR former.animal_key <> p.animal_key
 )"""

@@ -21,7 +21,7 @@ class GatewayContact(NamedTuple):
     last_preferred_at: float
     longitude: float | None
     latitude: float | None
-    learned_downlink_limit: int | None  # This is 0 for no limit, and None if this node has no evidence.
+    learned_downlink_limit: int | None  # 0 for no limit, and None if this node has no evidence.
     is_sender: bool | None = None  # The server uses the gateway for the ranch. None means no evidence.
 
 

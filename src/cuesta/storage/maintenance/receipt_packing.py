@@ -17,7 +17,7 @@ _BATCH_COLLAR_COUNT = 20  # Receipts and edits of these collars wait for the tra
 _SCAN_COLLAR_COUNT = 2000
 _LOCK_CLASS = int.from_bytes(b"pack")
 
-# This is the lowest version of the receipts of the collar `c` that an owner can load.
+# The lowest version of the receipts of the collar `c` that an owner can load.
 _SELECT_KEPT_VERSION = f"""
     SELECT version AS kept_version FROM receipts WHERE dev_eui = c.dev_eui AND version <= c.confirmed_version
     ORDER BY version DESC OFFSET {LOADED_RECEIPT_COUNT - 1} LIMIT 1

@@ -85,7 +85,7 @@ _IS_UNASSIGNED = "NOT EXISTS (SELECT FROM find_assignment(b.dev_eui, version))"
 _DELETE_RECEIPTS = f"DELETE FROM receipts b WHERE ranch_id = $1 AND version = ANY ($2) AND {_IS_UNASSIGNED}"
 _TRIM_RECEIPTS = build_block_trim(_SELECT_BLOCKS, f"version = ANY ($2) AND {_IS_UNASSIGNED}")
 
-# These are the expired receipts for the versions that are kept only because another collar can hold them.
+# The expired receipts for the versions that are kept only because another collar can hold them.
 _SELECT_SHARED_VERSIONS = """
     SELECT ARRAY(SELECT version FROM versions WHERE cohort_id = $1 AND (version < $2 OR $2 IS NULL))
 """

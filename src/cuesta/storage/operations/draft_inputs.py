@@ -38,8 +38,8 @@ _SELECT_INPUTS = f"""
 class DraftInputs(NamedTuple):
     plan_time: float
     time_zone: str
-    positions: dict[str, Point]  # These are the last positions of a sample of the collars, by DevEUI.
-    features: list[FeatureRecord]  # These are all water points, and the requested paddocks.
+    positions: dict[str, Point]  # The last positions of a sample of the collars, by DevEUI.
+    features: list[FeatureRecord]  # All water points, and the requested paddocks.
     ranch_map: RanchMap
 
 

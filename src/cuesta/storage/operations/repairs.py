@@ -11,7 +11,7 @@ from cuesta.storage.operations.saving import save_reissue
 from cuesta.storage.plans.loading import load_collar_plans
 from cuesta.storage.ranches.transactions import LockedRanch, RanchSnapshot, write_ranch
 
-# This is two idle report intervals minus their jitter. One report can be a delayed webhook from before the
+# Two idle report intervals minus their jitter. One report can be a delayed webhook from before the
 # move.
 _MIN_LATE_REPORT_SPAN_S = 500
 

@@ -33,7 +33,7 @@ class _UncertainCollar(NamedTuple):
     """A collar that has reported a lost version, or has yet to report all that it holds."""
 
     restored_version: int  # No farmer has chosen the versions up to this one since the restore.
-    blocks_operations: bool  # This is false for a collar that may never report again.
+    blocks_operations: bool  # False for a collar that may never report again.
 
 
 async def protect_lost_versions(

@@ -23,7 +23,7 @@ class Submission:
     idempotency_key: str | None = None
     request_hash: bytes = b""
     is_dry_run: bool = False
-    expected_digest: str | None = None  # This is the expected digest of the change set.
+    expected_digest: str | None = None  # The expected digest of the change set.
     attempt: Attempt | None = None
     priority: Priority = "preemptible"
     is_sole_change: bool = False  # Its transaction changes the ranch only through one `save_change`.
@@ -33,7 +33,7 @@ class Submission:
 @dataclass(frozen=True, slots=True)
 class Outcome:
     change: ChangeRecord
-    edits: Sequence[Edit]  # These are the new edits.
+    edits: Sequence[Edit]  # The new edits.
 
 
 @asynccontextmanager

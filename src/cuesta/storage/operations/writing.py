@@ -73,7 +73,7 @@ _UPSERT_COHORTS = """
         FROM assigned
     )
 """
-# These are the new versions that have no handover to take over from an existing one.
+# The new versions that have no handover to take over from an existing one.
 _SELECT_UNDECIDED_VERSIONS = "SELECT ARRAY(SELECT version FROM assigned WHERE is_repeated IS NOT TRUE)"
 
 # Only a nested loop can join by ANY, so the rows are locked in the order of `lock_collars`.

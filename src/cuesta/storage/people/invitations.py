@@ -24,7 +24,7 @@ Invitee = Literal["same_person", "other_person"]
 
 class InvitationState(NamedTuple):
     invited: list[TokenRecord]  # The invitation has a row for each of its ranches.
-    current: list[TokenRecord]  # These are the valid rows of the device's present token.
+    current: list[TokenRecord]  # The valid rows of the device's present token.
 
     @property
     def is_same_person(self) -> bool:

@@ -7,7 +7,7 @@ from cuesta.risk.warnings import UNFENCED_CODES, Finding
 from cuesta.storage.connection.database import Connection
 from cuesta.storage.ranches.transactions import LockedRanch
 
-# These are the fences that the collar has confirmed since the warning `a`, before its reported version.
+# The fences that the collar has confirmed since the warning `a`, before its reported version.
 _CONFIRMED_FENCES = """
     FROM contacts c, find_receipts(a.dev_eui, 0, reported_version - 1) r,
         find_assignment(a.dev_eui, reported_version) AS active JOIN edits reported USING (edit_id),

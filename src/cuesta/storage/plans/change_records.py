@@ -36,9 +36,9 @@ class ChangeSummary(Struct, frozen=True):
     """It does not depend on the edits, which data retention may delete first."""
 
     change_set: ChangeSet = ChangeSet()
-    edits: dict[str, EditSummary] = {}  # These are the edits that `change_set` names, by id.
+    edits: dict[str, EditSummary] = {}  # The edits that `change_set` names, by id.
     is_urgent: bool = False
-    dev_eui: str = ""  # This is set for a change of one collar.
+    dev_eui: str = ""  # Set for a change of one collar.
     created_count: int = 0  # This counts the created collars.
     warnings: list[RiskWarning] = []
     reverted_changes: list[ChangeHeader] = []  # An undo reverted these changes. The latest is first.

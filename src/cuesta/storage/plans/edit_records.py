@@ -20,7 +20,7 @@ class Edit(EditDraft):
     """`submitted_geometry` is stored for audits, and not read back."""
 
     edit_id: str
-    change_id: str | None  # This is None for most edits of schema 1.
+    change_id: str | None  # None for most edits of schema 1.
     version: int
     herd_key: str | None
     herd_id: str | None  # This was the herd's id when the edit was saved.
@@ -28,7 +28,7 @@ class Edit(EditDraft):
     saved_at: float
     collar_count: int  # This was the collar count when the edit was saved.
     is_copy: bool = False
-    previous_fence: Fence | None = None  # This is the previous fence of the handover of `version`.
+    previous_fence: Fence | None = None  # The previous fence of the handover of `version`.
 
     def __hash__(self) -> int:
         return hash(self.edit_id)

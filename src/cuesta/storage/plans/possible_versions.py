@@ -61,10 +61,10 @@ _SELECT_POSSIBLE_VERSIONS = f"""
 
 class PossibleVersion(NamedTuple):
     version: int
-    activate_at: int  # This is 0 unless the time is in the future.
+    activate_at: int  # 0 unless the time is in the future.
     edit_id: str
     is_foreign: bool  # The version is one of a ranch from which the collar was transferred.
-    starts_at: float  # This is the later of its activation time and its assignment.
+    starts_at: float  # The later of its activation time and its assignment.
 
 
 async def fetch_possible_versions(

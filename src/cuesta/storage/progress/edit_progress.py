@@ -110,7 +110,7 @@ class CollarProgress(NamedTuple):
     may_still_switch: bool
     stored_at: float | None
     confirmed_at: float | None
-    collar: Collar | None  # This is None if the collar now belongs to another ranch.
+    collar: Collar | None  # None if the collar now belongs to another ranch.
 
 
 async def fetch_edit_status(ranch: RanchSnapshot, edit_id: str) -> EditStatus:

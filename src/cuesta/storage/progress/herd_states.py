@@ -41,7 +41,7 @@ class _CohortPlan(NamedTuple):
 @dataclass(frozen=True, slots=True)
 class HerdStatus:
     herd: Herd
-    plans: PlanState  # These are the plans of all herds that were read together, without their collars.
+    plans: PlanState  # The plans of all herds that were read together, without their collars.
     cohort_plans: Sequence[_CohortPlan]
     readiness_counts: Counter[Readiness]
     synced_count: int

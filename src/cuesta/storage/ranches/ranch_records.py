@@ -9,7 +9,7 @@ from cuesta.storage.ranches.attempts import Attempt, claim_request
 from cuesta.storage.ranches.ranch_networks import move_ranch
 
 COOPERATIVE_ID = "@cooperative"  # The destinations of the whole cooperative have this invalid ranch id.
-DEFAULT_QUEUE_LIMIT = 10_000  # This is twice the collars of the cooperative's largest ranch.
+DEFAULT_QUEUE_LIMIT = 10_000  # Twice the collars of the cooperative's largest ranch.
 DEFAULT_TIME_ZONE = "UTC"
 
 

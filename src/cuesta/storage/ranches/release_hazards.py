@@ -3,7 +3,7 @@
 They are not copied into `map_features`, so no ranch's lock delays them, and no farmer can delete them.
 """
 
-# This is an expression over a row of `ranches`.
+# An expression over a row of `ranches`.
 MAP_REVISION = """coalesce((
     SELECT md5(map_revision::text || string_agg(hazard_revision::text, '' ORDER BY release_id))::uuid
     FROM releases WHERE hazards NOTNULL

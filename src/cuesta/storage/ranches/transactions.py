@@ -36,7 +36,7 @@ class LockedRanch(RanchSnapshot):
 
     revision: int
     queue_limit: int
-    version_floor: int  # This is the highest version that can have been issued before a restore.
+    version_floor: int  # The highest version that can have been issued before a restore.
     # The remaining fields describe the ranch at the time of the lock.
     has_due_moves: bool  # Taking the lock has recorded them or applied a release, so it has changed collars.
     queue_bound: int | None

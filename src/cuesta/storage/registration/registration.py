@@ -36,7 +36,7 @@ from cuesta.storage.ranches.transactions import LockedRanch
 from cuesta.storage.registration.key_changes import admit_keys
 from cuesta.storage.risks.retired_collars import keep_release
 
-TIMEOUT_PER_COLLAR_S = 0.001  # This is about 10 times the cost of registering one collar.
+TIMEOUT_PER_COLLAR_S = 0.001  # About 10 times the cost of registering one collar.
 
 
 async def register_collars(

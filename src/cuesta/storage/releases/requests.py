@@ -43,8 +43,8 @@ class Target(NamedTuple):
 @dataclass(frozen=True, slots=True)
 class Selection:
     target: Target
-    herds: list[SurveyedHerd]  # These are to be released.
-    other_herds: list[SurveyedHerd]  # These are all others of the surveyed ranches.
+    herds: list[SurveyedHerd]  # To be released.
+    other_herds: list[SurveyedHerd]  # All others of the surveyed ranches.
     unlocated_herds: list[SurveyedHerd]
     approaching_herds: list[SurveyedHerd]  # Their next move leads into the area.
     revisions: dict[str, int]  # The key is the ranch id.

@@ -86,10 +86,10 @@ class SurveyedHerd:
     key: str
     herd_id: str
     is_located: bool  # An animal has reported a position within SILENCE_S.
-    location: tuple[float, float] | None  # This is such a position, or else the centre of a fence.
-    reason: Reason | None = None  # This is None unless the herd is selected.
+    location: tuple[float, float] | None  # Such a position, or else the centre of a fence.
+    reason: Reason | None = None  # None unless the herd is selected.
     collar_count: int = 0  # Only `count_collars` sets it.
-    # These are the details of a `hazard_conflict`, if the herd's next move leads into the area.
+    # The details of a `hazard_conflict`, if the herd's next move leads into the area.
     conflict: dict[str, Any] = field(default_factory=dict)
 
 

@@ -63,7 +63,7 @@ class _Task(NamedTuple):
     other_keys: list[str]
     conflicts: list[dict[str, Any]]
     is_outdated: bool
-    herds: list[tuple[str, str]]  # These are the key and the id of each herd of the ranch.
+    herds: list[tuple[str, str]]  # The key and the id of each herd of the ranch.
 
 
 async def apply_tasks(ranch: LockedRanch, reuses_plans: bool) -> bool:

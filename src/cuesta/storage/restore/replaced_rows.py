@@ -10,7 +10,7 @@ IS_UNSUSPENDED = "replaced.is_suspended IS NOT TRUE"
 
 
 class ReplacedRows(NamedTuple):
-    content: str = "[]"  # This is a JSON array. The rows of an earlier schema lack some columns.
+    content: str = "[]"  # A JSON array. The rows of an earlier schema lack some columns.
     adds_rows: bool = False  # The rows that the backup lacks are kept too, if their ranch still exists.
 
     async def merge_into_table(

@@ -25,7 +25,7 @@ logger = structlog.get_logger()
 
 
 class ReplacedCounters(NamedTuple):
-    last_version: int | None = None  # This is None without a ranch.
+    last_version: int | None = None  # None without a ranch.
     version_offset: int = 0
     was_restored: bool = False  # Otherwise its offset comes from the reports of only some collars.
     last_sequence: int | None = None

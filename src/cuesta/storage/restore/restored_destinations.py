@@ -57,7 +57,7 @@ async def suspend_unknown_destinations(
     # The rows of release 0.2.0, which have no person, lack the event types that later migrations add.
     rows = json.loads(replaced.content)
     for row in rows:
-        if "person_id" in row:  # This is the column's name up to release 0.4.2.
+        if "person_id" in row:  # The column's name up to release 0.4.2.
             row["membership_id"] = row.pop("person_id")
         if "membership_id" not in row:
             del row["event_types"]

@@ -32,7 +32,7 @@ _APPLY_LATEST_ROLES = """
 
 class SuspendedToken(NamedTuple):
     id: str
-    ranch_id: str | None  # This is None for the staff.
+    ranch_id: str | None  # None for the staff.
     name: str
     role: str
     device_name: str | None

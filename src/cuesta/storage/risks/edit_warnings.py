@@ -56,7 +56,7 @@ def attach_warnings(edits: Sequence[Edit], findings: Sequence[Finding], *, is_pl
             if is_primary
             else build_marks(by_move[edit.herd_id, _get_pending_time(edit)])
         )
-        # This is the form in which the edit is read back.
+        # The form in which the edit is read back.
         completed_edits.append(replace(edit, warnings=msgspec.json.decode(msgspec.json.encode(warnings))))
     return completed_edits
 

@@ -49,7 +49,7 @@ class _NewMove(NamedTuple):
     reference: MoveReference
     starts_at: float
     ends_at: float
-    pen_dev_euis: frozenset[str]  # This is empty for a herd's move.
+    pen_dev_euis: frozenset[str]  # Empty for a herd's move.
 
 
 async def find_herd_overlaps(ranch: RanchSnapshot, after: PlanState, edits: Sequence[Edit]) -> list[Finding]:

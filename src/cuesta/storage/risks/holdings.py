@@ -22,7 +22,7 @@ from cuesta.storage.plans.possible_versions import PossibleVersion, fetch_possib
 from cuesta.storage.plans.versions import fetch_version_fences
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
-# This is the end of a select list, with its FROM clause.
+# The end of a select list, with its FROM clause.
 _REPORTS = f"""
     dev_eui, longitude, latitude, c.cohort_id, cohort_version, active_version,
         CASE WHEN open_count = 0 THEN active_version
@@ -112,12 +112,12 @@ class _GroupRow(NamedTuple):
 
 class _Report(NamedTuple):
     active_version: int
-    oldest_version: int  # This is the lowest version whose fence can be open or active.
-    open_count: int | None  # This is a `HandoverState` value, or None if it is unknown.
-    capabilities: int | None  # This is 0 for protocol 1, and None until the first contact is saved.
-    has_entered: bool | None  # This is None if only the animal's last position can show it.
+    oldest_version: int  # The lowest version whose fence can be open or active.
+    open_count: int | None  # A `HandoverState` value, or None if it is unknown.
+    capabilities: int | None  # 0 for protocol 1, and None until the first contact is saved.
+    has_entered: bool | None  # None if only the animal's last position can show it.
     is_heard: bool
-    version_floor: int  # This is the highest version that can have been issued before a restore.
+    version_floor: int  # The highest version that can have been issued before a restore.
 
 
 async def fetch_holdings(ranch: RanchSnapshot, dev_euis: Collection[str]) -> Holdings:
@@ -208,7 +208,7 @@ def _build_holding(
     active = NO_FENCE
     moves = []
     start_times = {}
-    plan: list[Transition] = []  # This is the plan up to each version, as it was when that was issued.
+    plan: list[Transition] = []  # The plan up to each version, as it was when that was issued.
     own_fences, foreign_fences = {NO_FENCE}, set[Fence]()
     for version, activate_at, edit_id, is_foreign, starts_at in versions:
         content = contents[edit_id]

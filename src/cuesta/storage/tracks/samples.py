@@ -13,7 +13,7 @@ from cuesta.storage.ranches.transactions import RanchSnapshot
 from cuesta.storage.tracks.blocks import HOUR_S, decode_block, decode_entries
 from cuesta.storage.tracks.retention import drop_erased_positions, fetch_erasure_times
 
-MAX_SAMPLE_BYTES = 2**23  # These are about 1.3 million packed positions.
+MAX_SAMPLE_BYTES = 2**23  # About 1.3 million packed positions.
 
 # A recent row can have delayed positions, of any earlier hour. `length` does not read a row's data.
 _ROWS = """(

@@ -8,7 +8,7 @@ from cuesta.storage.connection.database import Connection
 from cuesta.storage.ranches.event_log import NewEvent
 
 _STATES = "is_pulse_limit_reached IS TRUE, is_motionless IS TRUE"
-# This is true for a row of `contacts` that `find_welfare_events` must see.
+# True for a row of `contacts` that `find_welfare_events` must see.
 HAS_WELFARE_CHANGE = f"(({_STATES}) <> (was_pulse_limit_reached, was_motionless))"
 
 _CLAIM_CHANGES = f"""

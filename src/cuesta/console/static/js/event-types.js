@@ -1,4 +1,4 @@
-// These are the events that are meant for people. Those about single edits are for programs.
+// The events that are meant for people. Those about single edits are for programs.
 
 import { translate } from "./i18n.js";
 

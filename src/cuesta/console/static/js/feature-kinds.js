@@ -1,4 +1,4 @@
-// These are the kinds of map features. Each has whole phrases, because their words depend on the noun in Spanish.
+// The kinds of map features. Each has whole phrases, because their words depend on the noun in Spanish.
 
 import { translate } from "./i18n.js";
 

@@ -13,7 +13,7 @@ const PREFERRED_LOCALE = selectLocale();
 // A farmer who must move a herd is better served in English than by a blank page.
 const CATALOG = await fetchCatalog(getLanguage(PREFERRED_LOCALE)).catch(() => null);
 
-/** This is the browser's first locale with the chosen language, or with a supported one. Its region selects number and date formats. */
+/** The browser's first locale with the chosen language, or with a supported one. Its region selects number and date formats. */
 export const LOCALE = CATALOG ? PREFERRED_LOCALE : "en-GB";
 export const LANGUAGE = getLanguage(PREFERRED_LOCALE);
 

@@ -7,7 +7,7 @@ import { createElement, patchChildren } from "./dom.js";
 import { translate } from "./i18n.js";
 import { describeError } from "./problems.js";
 
-const SAVE_TIMEOUT_MS = 45_000; // This is longer than a database failover.
+const SAVE_TIMEOUT_MS = 45_000; // Longer than a database failover.
 const RETRY_INTERVAL_MS = 1_000;
 const DISPLAY_DELAY_MS = 700;
 

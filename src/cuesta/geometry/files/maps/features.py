@@ -48,11 +48,11 @@ class Feature:
     location: str  # This says where the feature is in the file, such as "layer 'North', feature 3".
     name: str = ""
     declared_kind: str | None = None
-    geometry: object = None  # This is unvalidated GeoJSON in WGS 84 degrees.
+    geometry: object = None  # Unvalidated GeoJSON in WGS 84 degrees.
     error: InputError | None = None  # This says why the geometry cannot be read.
     is_boundary_line: bool = False  # This marks a line that means a boundary even if its ends are far apart.
     properties: Mapping[str, object] = field(default_factory=dict)
-    # These are the names of the feature's archive member and layer, if it has them.
+    # The names of the feature's archive member and layer, if it has them.
     layer: tuple[str, ...] = ()
 
     @property

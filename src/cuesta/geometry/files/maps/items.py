@@ -21,7 +21,7 @@ class MapOptions(Struct, frozen=True):
     columns: dict[str, str] = field(default_factory=dict)  # This maps each field to its chosen column.
     # The key is the item number. A value of None skips the item.
     kinds: dict[int, Kind | None] = field(default_factory=dict)
-    # This is the kind of the items whose kind neither `kinds` nor the file gives.
+    # The kind of the items whose kind neither `kinds` nor the file gives.
     default_kind: Kind | None = None
 
 
@@ -40,10 +40,10 @@ class MapItem(Struct):
     source: str
     name: str
     status: Status = "new"
-    kind: Kind | None = None  # This is None if the item is skipped or unusable.
+    kind: Kind | None = None  # None if the item is skipped or unusable.
     available_kinds: list[Kind] = field(default_factory=list)
     suggested_kind: Kind | None = None
-    # This is the geometry that would be saved or, if there is none, the geometry in the file.
+    # The geometry that would be saved or, if there is none, the geometry in the file.
     geometry: dict[str, Any] | None = None
     area_ha: float | None = None
     simplification: Simplification | None = None

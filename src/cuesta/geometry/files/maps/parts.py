@@ -42,7 +42,7 @@ class Part:
     # The coordinates are in degrees, with continuous longitudes.
     shape: Point | LineString | Polygon | None = None
     error: InputError | None = None
-    original: Polygon | None = None  # This is the invalid polygon of which `shape` is a repair.
+    original: Polygon | None = None  # The invalid polygon of which `shape` is a repair.
     # Only the largest piece of a repair has this: the land of the pieces that are too small to be parts.
     small_pieces: BaseGeometry | None = None
     notes: list[Note] = field(default_factory=list)

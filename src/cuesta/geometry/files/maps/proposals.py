@@ -29,7 +29,7 @@ from cuesta.geometry.simplification import thin_geometry
 from cuesta.protocol.fence import MAX_CORNERS, Fence
 
 LARGE_LOSS_FRACTION = 0.05
-OUTLINE_MARGIN_DEG = 1e-6  # This is at most 11 cm.
+OUTLINE_MARGIN_DEG = 1e-6  # At most 11 cm.
 SLIVER_CODES = ("zero_area", "cannot_simplify")
 
 
@@ -39,7 +39,7 @@ class _Repair(NamedTuple):
     item: MapItem
     part: Part
     area: BaseGeometry
-    polygon: Polygon  # This is the largest part of `area`.
+    polygon: Polygon  # The largest part of `area`.
 
 
 class _Zone(NamedTuple):

@@ -61,7 +61,7 @@ _SIGN_EXPLANATION = re.compile(
     r"[<>=+\N{MINUS SIGN}]|(?<!\w)-\w|\b(?:neg|pos|minus|menos)|-\W*(?:for|is|means|para)\b|\b(?:is|es)\W*-",
     re.IGNORECASE,
 )
-# This is more than a prefix, because a column such as "hemlock" or "hembra" can have N or S for no or yes.
+# More than a prefix, because a column such as "hemlock" or "hembra" can have N or S for no or yes.
 _HEMISPHERE_HEADER = re.compile(r"[\W_]*hem(?:is|i?(?:lat|lon|lng|[nsewoxy]{0,2}(?![a-z])))")
 _HEMISPHERES = re.compile(
     "(?:(?P<N>n|north|northern|norte|nor)|(?P<S>s|south|southern|sur|sud))?"

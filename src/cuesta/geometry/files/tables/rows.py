@@ -24,7 +24,7 @@ _LONG_HEX_VALUE = re.compile(r"(?:[0-9A-F][\s:-]?){16}", re.IGNORECASE)
 
 @dataclass(frozen=True, slots=True)
 class TableLayout:
-    # These are normalised column names, in order of preference.
+    # Normalised column names, in order of preference.
     aliases_by_field: Mapping[str, Sequence[str]]
     required_field_sets: Sequence[Set[str]]  # A header has all the fields of one of these.
 

@@ -26,15 +26,15 @@ class Demand:
     """The collars of one edit that have the same fragment count, spreading factor and firmware."""
 
     start_s: float
-    min_latency_s: float  # This is the wait for a scheduled move's activation, or 0 for any other edit.
+    min_latency_s: float  # The wait for a scheduled move's activation, or 0 for any other edit.
     superseded_after_s: float
     has_earlier_edit: bool
     follows_transfer: bool
     fragment_count: int
-    # This is the minimum over this edit and the herd's later edits, any of which confirms it.
+    # The minimum over this edit and the herd's later edits, any of which confirms it.
     min_fragment_count: int
     spreading_factor: int
-    poll_interval_s: float  # This is the shortest time between two uplinks.
+    poll_interval_s: float  # The shortest time between two uplinks.
     has_groups: bool
     # These arrays are indexed by collar and gateway. They hold the mean power above the receiver's
     # sensitivity, and the probabilities that a frame is above it.

@@ -35,7 +35,7 @@ def sample_latencies(
     mean_margins_db = np.repeat(demand.uplink_margins_db, samples_per_collar, axis=0)
     probabilities = demand.downlink_probabilities if can_select_gateway else demand.rx1_probabilities
     reach = np.repeat(probabilities, samples_per_collar, axis=0)
-    # This is the probability that the link's next frame falls into a loss burst.
+    # The probability that the link's next frame falls into a loss burst.
     uplink_risks = np.full(reach.shape, radio.frame_loss_probability)
     downlink_risks = np.minimum(uplink_risks, entry_probability if demand.has_earlier_edit else 1)
     missing_counts = np.full(len(reach), demand.min_fragment_count)

@@ -24,7 +24,7 @@ from cuesta.simulator.world.network_server.session import ReceivedUplink, Sessio
 from cuesta.simulator.world.randomness import draw_event
 
 DOWNLINK_DATA_DELAY_S = 0.1
-_FRAME_LOG_LENGTH = 10  # This is the default of `per_device_frame_log_max_history`.
+_FRAME_LOG_LENGTH = 10  # The default of `per_device_frame_log_max_history`.
 PREFERRED_GATEWAY_MARGIN_DB = 10.0
 _SECOND_ANTENNA_LOSS_DB = 12
 _STATISTICS_INTERVAL_S = 30

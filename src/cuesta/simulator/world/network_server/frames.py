@@ -9,7 +9,7 @@ from cuesta.simulator.world.mac import ApplicationPayload, MacUplink, PayloadBui
 JOIN_REQUEST_BYTES = 23
 JOIN_ACCEPT_BYTES = 33  # The size includes a channel list.
 DEFAULT_RX2_SPREADING_FACTOR = 12  # This applies until a join accept sets another spreading factor.
-MAC_ANSWER_BYTES = 2  # This is the size of LinkADRAns.
+MAC_ANSWER_BYTES = 2  # The size of LinkADRAns.
 
 
 class JoinRequest(Struct, frozen=True, gc=False):
@@ -31,7 +31,7 @@ class DataFrame(Struct, frozen=True, gc=False):
     mac_command_bytes: int = 0
     is_frame_pending: bool = False
     has_adr_bit: bool = False
-    # This is the NbTrans that a downlink's LinkADRReq sets, or an uplink's own NbTrans.
+    # The NbTrans that a downlink's LinkADRReq sets, or an uplink's own NbTrans.
     transmission_count: int = 1
 
     @property

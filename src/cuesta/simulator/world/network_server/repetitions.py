@@ -13,7 +13,7 @@ _NEXT_COUNTS = ((0.05, (1, 1, 2)), (0.1, (1, 2, 3)), (0.3, (2, 3, 3)), (1.0, (3,
 class Repetitions:
     count: int = 1
     requested_count: int = 1
-    # These are the counters of the latest uplinks since `count` changed.
+    # The counters of the latest uplinks since `count` changed.
     frame_counters: tuple[int, ...] = ()
 
     @property

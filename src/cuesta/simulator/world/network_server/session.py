@@ -12,7 +12,7 @@ from cuesta.simulator.world.messages import LoggedFrame, QueueItem
 from cuesta.simulator.world.network_server.frames import DataFrame
 from cuesta.simulator.world.network_server.repetitions import Repetitions
 
-DEVICE_ADDRESS_BITS = 25  # This is the address space of a private network (NetID 0).
+DEVICE_ADDRESS_BITS = 25  # The address space of a private network (NetID 0).
 
 
 class ReceivedUplink(Struct, frozen=True, gc=False):
@@ -24,14 +24,14 @@ class ReceivedUplink(Struct, frozen=True, gc=False):
 class Session:
     dev_eui: str
     ranch_id: str
-    # This is the number of the active session. A join's session becomes active with its first uplink.
+    # The number of the active session. A join's session becomes active with its first uplink.
     number: int = 0
     join_count: int = 0
     downlink_counter: int = 0
     mac_command_bytes: int = 0  # A request is repeated in every downlink until the device answers it.
     rejects_mac_command: bool = False  # The request is then repeated until the next join.
     queue: list[QueueItem] = field(default_factory=list)
-    # This is the latest uplink, until a downlink is attempted for it.
+    # The latest uplink, until a downlink is attempted for it.
     open_uplink: ReceivedUplink | None = None
     task_event_id: int | None = None
     frame_log: tuple[LoggedFrame, ...] = ()

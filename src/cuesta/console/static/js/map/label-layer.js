@@ -11,13 +11,13 @@ const GROUPS = {
   fence: { anchor: "north", offsetPx: -16 },
   feature: { anchor: "centre", offsetPx: 0 },
 };
-// These are estimates, because measuring an element forces a layout.
+// Estimates, because measuring an element forces a layout.
 const CHARACTER_WIDTH_PX = 7.5;
 const PADDING_PX = 14;
 const HEIGHT_PX = 21;
 // Labels must leave most of the map visible.
 const MAP_AREA_PER_LABEL_PX2 = 9_000;
-// These are the vertical shifts that a label tries, in order.
+// The vertical shifts that a label tries, in order.
 const SHIFTS_PX = [0, -HEIGHT_PX, HEIGHT_PX, -2 * HEIGHT_PX, 2 * HEIGHT_PX];
 const ANIMAL_RADIUS_PX = 6;
 const EAR_TAG_WIDTH_PX = 50; // An animal's own label is to its right.

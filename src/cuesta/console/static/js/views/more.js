@@ -9,7 +9,7 @@ import { describeIdentity, hasRole } from "../roles.js";
 import { createIcon } from "../symbols.js";
 
 const PEOPLE_DETAIL = translate("Invite someone, or end their access");
-// These are the title and the detail of each route's link.
+// The title and the detail of each route's link.
 const LINKS = {
   grazing: [translate("Grazing"), translate("The use and the rest of each paddock")],
   welfare: [translate("Welfare"), translate("Cues and pulses, and whether each herd is learning")],

@@ -47,7 +47,7 @@ export function createNotificationsView(viewContext) {
     addButton.disabled = lacksPeople;
     if (lacksPeople) return patchChildren(content, createPlaceholder(peoplePoller));
     if (!poller.data) return patchChildren(content, createPlaceholder(poller));
-    if (context.destinationPoller) context.destinationPoller.data = poller.data; // This is for the page's banner.
+    if (context.destinationPoller) context.destinationPoller.data = poller.data; // For the page's banner.
     const cards = poller.data.map((destination) => createDestinationCard(context, destination));
     patchChildren(content, cards.length ? cards : createEmptyState(translate("Nobody is notified yet.")));
   }

@@ -29,7 +29,7 @@ export function createReleaseView(context) {
   const progress = createStack();
   const explanation = createStack();
   const details = createStack();
-  let stateBeforeRelease; // This is undefined until a release is saved, and null if no load preceded it.
+  let stateBeforeRelease; // Undefined until a release is saved, and null if no load preceded it.
 
   // No dry run precedes this request, so that neither a slow connection nor a colleague's change delays it.
   async function releaseRanch(_, saveOnce) {
