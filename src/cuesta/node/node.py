@@ -384,7 +384,7 @@ class Node:
             (self._contact_writes.write_due_contacts, contact_writes.WRITE_INTERVAL_S),
             (self._contact_writes.retain_contacts, contact_writes.WRITE_INTERVAL_S),
             (self._stimulus_writes.write_readings, stimulus_writes.WRITE_INTERVAL_S),
-            (self._track_writes.write_positions, track_writes.WRITE_INTERVAL_S),
+            (self._track_writes.write_due_positions, track_writes.CHECK_INTERVAL_S),
         ]:
             self.tasks.start_periodic(function, interval_s)
         self._health.start_tasks()

@@ -1,12 +1,15 @@
 """Writes the positions of this node's ranches."""
 
+import time
+
 from cuesta.domain.clock import Clock
 from cuesta.node.ranches.registry import Ranches
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.tracks.writing import append_positions
 
-WRITE_INTERVAL_S = 10.0
+CHECK_INTERVAL_S = 1.0
+WRITE_INTERVAL_S = 9.0  # With one check interval, no position waits over 10 s.
 
 
 class TrackWrites:
@@ -14,6 +17,13 @@ class TrackWrites:
         self._database = database
         self._ranches = ranches
         self._clock = clock
+        self._written_at = time.monotonic()
+
+    async def write_due_positions(self) -> None:
+        """A write that has failed is still due at the next call."""
+        if (now := time.monotonic()) >= self._written_at + WRITE_INTERVAL_S:
+            await self.write_positions()
+            self._written_at = now
 
     async def write_positions(self) -> None:
         """The positions of a write that fails remain for the next call."""
