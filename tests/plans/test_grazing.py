@@ -67,6 +67,13 @@ async def test_a_rotation_has_its_head_count_stocking_and_rest(farmer):
     assert await list_records(farmer, paddock_id="B", herd_id=HERD_ID) == [("B", 2, 7)]
 
 
+@pytest.mark.parametrize(
+    ("route", "name"), [("records", "herd_id"), ("records", "paddock_id"), ("map", "paddock_id")]
+)
+async def test_a_filter_with_an_unknown_id_is_refused(farmer, route, name):
+    await farmer.get(f"/grazing-{route}", refusal="not_found", **{name: "typo"})
+
+
 async def test_only_moves_that_became_due_count(farmer):
     await farmer.move("B", day=2)
     cancelled = await farmer.move("C", day=3)

@@ -27,7 +27,6 @@ from cuesta.schema.grazing import (
     PaddockGrazing,
 )
 from cuesta.storage.connection.database import BULK_TIMEOUT_S
-from cuesta.storage.errors import NotFoundError
 from cuesta.storage.grazing.history import GrazingHistory, fetch_grazing_history
 from cuesta.storage.tracks.retention import fetch_retention_start
 from cuesta.storage.tracks.samples import sample_positions
@@ -74,8 +73,7 @@ async def get_grazing_map(
     def build_map() -> GrazingMap:
         area = None
         if history and paddock_id:
-            if paddock_id not in history.paddock_ids:
-                raise NotFoundError(f"ranch {ranch_id!r} has never had a paddock {paddock_id!r}")
+            history.check_ids(paddock_id)
             area = history.get_outline(paddock_id).polygon
         density = count_positions(sample.points, area)
         items = [dict(zip(GrazingCell.model_fields, cell, strict=True)) for cell in density.cells]

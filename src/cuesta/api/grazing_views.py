@@ -17,6 +17,7 @@ _DECIMAL_COUNT = 4
 def build_records(
     history: GrazingHistory, span: Span, paddock_id: str | None = None, herd_id: str | None = None
 ) -> GrazingRecords:
+    history.check_ids(paddock_id, herd_id)
     items = [
         _build_record(history, each, span)
         for each in _select_occupancies(history, span)

@@ -10,6 +10,7 @@ from typing import Any
 from cuesta.domain.grazing import Land, Occupancy, Stay, attribute_transits, merge_stays
 from cuesta.domain.history import Span, join_spans
 from cuesta.geometry.paddock_matching import Outline, PaddockMatcher
+from cuesta.storage.errors import NotFoundError
 from cuesta.storage.grazing.paddocks import fetch_outlines
 from cuesta.storage.grazing.stays import fetch_stays
 from cuesta.storage.ranches.transactions import RanchSnapshot
@@ -67,6 +68,13 @@ class GrazingHistory:
             for paddock_id in {own_id} | matcher.list_grazed_paddocks(stay.land.fence, matched_at):
                 spans[paddock_id].append(Span(stay.started_at, stay.ended_at))
         return {paddock_id: join_spans(each) for paddock_id, each in spans.items()}
+
+    def check_ids(self, paddock_id: str | None, herd_id: str | None = None) -> None:
+        """Raise `NotFoundError` for an id that no record can have."""
+        if paddock_id and paddock_id not in self.paddock_ids:
+            raise NotFoundError(f"the ranch has never had a paddock {paddock_id!r}")
+        if herd_id and herd_id not in self.herd_ids.values():
+            raise NotFoundError(f"no present or former herd of the ranch has the id {herd_id!r}")
 
     def get_outline(self, paddock_id: str, time: float = math.inf) -> Outline:
         return self._matches[0].get_outline(paddock_id, time)
