@@ -44,16 +44,30 @@ def build_arguments(suite, spreading_factor, seed):
         "fleet.collar_count": ranch_count * hour_count * COLLARS_PER_GATEWAY_HOUR[spreading_factor],
         "radio.min_spreading_factor": spreading_factor,
     }
-    stream = Random(seed)
+    random_generator = Random(seed)
     faults = [
-        {"at_s": at_s + stream.randint(0, 40), "duration_s": 10, "action": action, "target": "backend"}
-        for at_s, action in zip((10, 90, 3640), stream.sample(["kill", "pause", "partition"], 3), strict=True)
+        {
+            "at_s": at_s + random_generator.randint(0, 40),
+            "duration_s": 10,
+            "action": action,
+            "target": "backend",
+        }
+        for at_s, action in zip(
+            (10, 90, 3640), random_generator.sample(["kill", "pause", "partition"], 3), strict=True
+        )
         if suite == "faults"
     ]
     if suite == "failover":
         overrides["backend.database_node_count"] = 3
         action = "kill" if seed % 2 else "partition"
-        faults = [{"at_s": stream.randint(10, 90), "duration_s": 40, "action": action, "target": "machine"}]
+        faults = [
+            {
+                "at_s": random_generator.randint(10, 90),
+                "duration_s": 40,
+                "action": action,
+                "target": "machine",
+            }
+        ]
     return ["dawn", f"--seed={seed}", *format_overrides(overrides), format_faults(faults)]
 
 

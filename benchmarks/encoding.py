@@ -31,13 +31,13 @@ def compute_limit_bytes(area_ha, latitude):
 
 
 def main():
-    stream = Random(1)
+    random_generator = Random(1)
     print("latitude  area_ha  limit_bytes  mean_bytes  max_bytes  share_above_2_fragments")
     for latitude in (0, 40, 55, 70):
         for area_ha in (2, 20, 100, 200):
             wave = EditWave(area_ha=(area_ha, area_ha))
             projection = Projection.from_degrees(0, latitude)
-            rings = [draw_new_ring(wave, (0, 0), projection, stream) for _ in range(SAMPLE_COUNT)]
+            rings = [draw_new_ring(wave, (0, 0), projection, random_generator) for _ in range(SAMPLE_COUNT)]
             plans = [plan_transfer(Assignment(1, Fence((ring,)))) for ring in rings]
             sizes = [len(plan.encoded) + TAG_BYTES for plan in plans]
             share = fmean(plan.transfer.fragment_count > 2 for plan in plans)

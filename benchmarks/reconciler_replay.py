@@ -49,11 +49,11 @@ def handle_event(reconciler, event, now):
 def record_webhooks(dialect):
     """Return the fleet, and each webhook's ranch, time and parser arguments."""
     traffic = Traffic(Mix.ENQUEUE_HEAVY, dialect, max_downlinks_per_minute=0)
-    stream = Random(1)
-    fleet = Fleet(plan_ranches(COLLAR_COUNT, 1), traffic, stream)
-    server = NetworkServer(traffic, stream)
+    random_generator = Random(1)
+    fleet = Fleet(plan_ranches(COLLAR_COUNT, 1), traffic, random_generator)
+    server = NetworkServer(traffic, random_generator)
     for herd in fleet.herds[::2]:
-        herd.fences[1] = Fence((draw_new_ring(EditWave(), herd.center, PROJECTION, stream),))
+        herd.fences[1] = Fence((draw_new_ring(EditWave(), herd.center, PROJECTION, random_generator),))
     fleet.start_reports()
     reconcilers = create_reconcilers(fleet, dialect)
     parse_webhook = load_adapter(dialect).parse_webhook
@@ -68,7 +68,7 @@ def record_webhooks(dialect):
         device = fleet.pop_transmitter()
         ranch = device.herd.ranch
         now = EPOCH + fleet.time_s
-        payload, _, _ = device.build_report(now, stream)
+        payload, _, _ = device.build_report(now, random_generator)
         update = send_webhook(ranch, now, server.receive_uplink(device, payload, now))
         if update and update.payload:
             device.queue = (

@@ -34,20 +34,26 @@ def format_faults(faults: list[dict[str, object]]) -> str:
 
 def draw_faults(seed: int) -> list[dict[str, object]]:
     """Draw six faults. Each starts within 40 s of the previous one with probability 0.3, so some overlap."""
-    stream = random.Random(seed)
+    random_generator = random.Random(seed)
     faults: list[dict[str, object]] = []
     at_s = 200
     for _ in range(6):
-        at_s += stream.randint(0, 40) if stream.random() < 0.3 else stream.randint(150, 450)
-        target = stream.choice([*CLUSTER_TARGETS * 3, "network_server", "gateway"])
-        action = (
-            stream.choice(["kill", "pause", "partition", "wipe"]) if target in CLUSTER_TARGETS else "kill"
+        at_s += (
+            random_generator.randint(0, 40)
+            if random_generator.random() < 0.3
+            else random_generator.randint(150, 450)
         )
-        count = stream.choice([1, 1, 2, 3]) if target in ("backend", "gateway") else 1
+        target = random_generator.choice([*CLUSTER_TARGETS * 3, "network_server", "gateway"])
+        action = (
+            random_generator.choice(["kill", "pause", "partition", "wipe"])
+            if target in CLUSTER_TARGETS
+            else "kill"
+        )
+        count = random_generator.choice([1, 1, 2, 3]) if target in ("backend", "gateway") else 1
         faults.append(
             {
                 "at_s": at_s,
-                "duration_s": stream.randint(2, 45),
+                "duration_s": random_generator.randint(2, 45),
                 "action": action,
                 "target": target,
                 "count": count,

@@ -83,23 +83,23 @@ def build_commands(design, port, node_ports, directory):
 
 def build_webhooks():
     """Return targets and bodies, each with whether it must be committed."""
-    stream = Random(1)
+    random_generator = Random(1)
     traffic = Traffic()
-    server = NetworkServer(traffic, stream)
+    server = NetworkServer(traffic, random_generator)
     webhooks = []
-    for device in Fleet(plan_ranches(20_000, seed=1), traffic, stream).devices.values():
-        is_durable = stream.random() < DURABLE_SHARE
-        payload = ESCAPE if is_durable else device.build_report(1.8e9, stream)[0]
+    for device in Fleet(plan_ranches(20_000, seed=1), traffic, random_generator).devices.values():
+        is_durable = random_generator.random() < DURABLE_SHARE
+        payload = ESCAPE if is_durable else device.build_report(1.8e9, random_generator)[0]
         target, [body] = server.receive_uplink(device, payload, 1.8e9)
         webhooks.append((target, body, is_durable))
-    stream.shuffle(webhooks)
+    random_generator.shuffle(webhooks)
     return webhooks
 
 
 async def send_load(port, webhooks, rate):
     """Return summaries of all webhooks, and of those that must be committed."""
     pool = HttpPool([f"http://127.0.0.1:{port}"], TOKEN, 7000)
-    stream = Random(1)
+    random_generator = Random(1)
     started_at = scheduled_at = time.monotonic()
     samples = {is_durable: Samples(started_at) for is_durable in (False, True)}
 
@@ -110,7 +110,7 @@ async def send_load(port, webhooks, rate):
             samples[is_durable].record_failure(sent_at)
 
     for target, body, is_durable in itertools.islice(itertools.cycle(webhooks), rate * DURATION_S):
-        scheduled_at += stream.expovariate(rate)
+        scheduled_at += random_generator.expovariate(rate)
         while scheduled_at > time.monotonic():  # noqa: ASYNC110 - Timers have a resolution of 1 ms.
             await asyncio.sleep(0.001)
         pool.post(target, body, scheduled_at, partial(record_status, is_durable))

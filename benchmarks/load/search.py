@@ -28,14 +28,14 @@ DISTURBANCES = [
 ]
 
 
-def draw_case(stream):
+def draw_case(random_generator):
     """Return the case, and the second at which its last cause ends."""
-    rates = [PEAK_RATE * stream.choice([1, 1, 3, 6, 10, 14]) for _ in range(DISTURBED_PHASE_COUNT)]
+    rates = [PEAK_RATE * random_generator.choice([1, 1, 3, 6, 10, 14]) for _ in range(DISTURBED_PHASE_COUNT)]
     ends_s = [index * PHASE_DURATION_S for index, rate in enumerate(rates, 1) if rate > PEAK_RATE]
     schedule = []
-    for disturb in stream.sample(DISTURBANCES, stream.randint(1, 3)):
-        duration_s = stream.randint(1, 12)
-        start_s = stream.randint(0, DISTURBED_PHASE_COUNT * PHASE_DURATION_S - duration_s)
+    for disturb in random_generator.sample(DISTURBANCES, random_generator.randint(1, 3)):
+        duration_s = random_generator.randint(1, 12)
+        start_s = random_generator.randint(0, DISTURBED_PHASE_COUNT * PHASE_DURATION_S - duration_s)
         schedule.append((disturb, start_s, duration_s))
         ends_s.append(start_s + duration_s)
     return Case(rates + [PEAK_RATE] * QUIET_PHASE_COUNT, PHASE_DURATION_S, tuple(schedule)), max(ends_s)
@@ -43,9 +43,9 @@ def draw_case(stream):
 
 def run_seed(seed, prints_timeline):
     """Print the result of one run, and return whether it has passed."""
-    stream = Random(seed)
-    dialect = stream.choice(list(Dialect))
-    case, end_s = draw_case(stream)
+    random_generator = Random(seed)
+    dialect = random_generator.choice(list(Dialect))
+    case, end_s = draw_case(random_generator)
     report = run_case(case, dialect, seed, prints_timeline)
     recovery_s = disturbances.measure_recovery_s(report.timeline, end_s)
     late_failure_count = sum(second.failure_count for second in report.timeline[end_s + MAX_RECOVERY_S :])

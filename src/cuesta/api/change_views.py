@@ -49,12 +49,12 @@ def convert_change(change: ChangeRecord) -> ChangeSet:
 
     fences = [
         {
-            "herd_id": each.herd_id,
-            "dev_euis": each.dev_euis,
-            "before": describe_due_move(each.before),
-            "after": describe_due_move(each.after),
+            "herd_id": fence.herd_id,
+            "dev_euis": fence.dev_euis,
+            "before": describe_due_move(fence.before),
+            "after": describe_due_move(fence.after),
         }
-        for each in change_set.fences
+        for fence in change_set.fences
     ]
     return ChangeSet.model_validate(
         {

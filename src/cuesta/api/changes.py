@@ -126,7 +126,7 @@ async def get_release(context: Context, ranch_id: RanchId) -> Release:
     async with context.read_ranch(ranch_id) as ranch:
         plans = await load_plans(ranch, with_collars=False)
         herd_ids = [
-            each.herd_id for each in plans.herds.values() if get_due_move(each.moves, plans.now).release_id
+            herd.herd_id for herd in plans.herds.values() if get_due_move(herd.moves, plans.now).release_id
         ]
         if not herd_ids:
             return Release(herd_ids=[], edit=None)

@@ -76,7 +76,9 @@ def describe_collar(collar: collar_states.Collar) -> dict[str, Any]:
 
 async def encode_collars(collars: Sequence[collar_states.Collar]) -> list[Raw]:
     return [
-        Raw(_encode_json(describe_collar(each))) async for batch in iterate_batches(collars) for each in batch
+        Raw(_encode_json(describe_collar(collar)))
+        async for batch in iterate_batches(collars)
+        for collar in batch
     ]
 
 

@@ -102,7 +102,9 @@ async def list_collar_keys(
     await keys.log_key_export(context.database, ranch_id, caller.name, list(key_lists)[:limit])
     items = await asyncio.to_thread(
         lambda: [
-            CollarKey(dev_eui=dev_eui, key=key.hex(), former_keys=[each.hex() for each in former_keys])
+            CollarKey(
+                dev_eui=dev_eui, key=key.hex(), former_keys=[former_key.hex() for former_key in former_keys]
+            )
             for dev_eui, (key, *former_keys) in key_lists.items()
         ]
     )

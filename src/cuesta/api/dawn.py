@@ -44,8 +44,8 @@ async def get_dawn(
     overviews = await build_overviews(
         context, await get_ranch_summaries(context.database, None, context.clock)
     )
-    headings = [_decode_heading(each.heading) for each in overviews.values()]
-    details = {ranch_id: (each.delay, each.gateways) for ranch_id, each in overviews.items()}
+    headings = [_decode_heading(overview.heading) for overview in overviews.values()]
+    details = {ranch_id: (overview.delay, overview.gateways) for ranch_id, overview in overviews.items()}
     ranch_ids = _select_ranches(headings, limit, search)
     return _encode_dawn(headings, len(headings), summarized_at, ranch_ids, details)
 
@@ -56,7 +56,9 @@ async def _read_stored_overview(context: ApiContext, limit: int | None, search: 
         headings = list(map(_decode_heading, encoded_headings))
         ranch_ids = _select_ranches(headings, limit, search)
         details = await overview.fetch_details(connection, ranch_ids)
-    max_age_s = max(sum(each.collar_count for each in headings) / _RENEWED_COLLARS_PER_S, _MIN_RENEWAL_AGE_S)
+    max_age_s = max(
+        sum(heading.collar_count for heading in headings) / _RENEWED_COLLARS_PER_S, _MIN_RENEWAL_AGE_S
+    )
     if context.delegate_renewal:
         context.delegate_renewal(max_age_s)
     else:
@@ -66,8 +68,8 @@ async def _read_stored_overview(context: ApiContext, limit: int | None, search: 
 
 def _select_ranches(headings: Iterable[Heading], limit: int | None, search: str | None) -> list[str]:
     text = (search or "").casefold()
-    matches = sorted((each for each in headings if text in each.search_text), key=attrgetter("rank"))
-    return [each.ranch_id for each in matches[:limit]]
+    matches = sorted((heading for heading in headings if text in heading.search_text), key=attrgetter("rank"))
+    return [match.ranch_id for match in matches[:limit]]
 
 
 def _encode_dawn(
@@ -84,9 +86,11 @@ def _encode_dawn(
         "totals": {
             "ranch_count": ranch_count,
             "unsummarized_count": ranch_count - len(headings),
-            "collar_count": sum(each.collar_count for each in headings),
-            "queue_length": sum(each.queue_length for each in headings),
-            "silent_gateway_count": len({name for each in headings for name in each.silent_gateway_ids}),
+            "collar_count": sum(heading.collar_count for heading in headings),
+            "queue_length": sum(heading.queue_length for heading in headings),
+            "silent_gateway_count": len(
+                {name for heading in headings for name in heading.silent_gateway_ids}
+            ),
         },
         "ranches": [Raw(details[ranch_id][0]) for ranch_id in ranch_ids],
         "gateways": Raw(b"[%b]" % b",".join(filter(None, gateways))),

@@ -92,7 +92,8 @@ class Drafter:
             draft = replace(draft, **{name: getattr(source, name) for name in {"urgent", "handover"} - given})
             if source.herd_key == self.herd_key:  # The move is kept or rescheduled.
                 return replace(
-                    draft, warnings=[each for each in source.warnings if each["code"] in _DRAWING_CODES]
+                    draft,
+                    warnings=[warning for warning in source.warnings if warning["code"] in _DRAWING_CODES],
                 )
         return self.add_warnings(draft)
 
@@ -218,7 +219,9 @@ async def _load_drafter(
         now=max(inputs.plan_time, context.clock.get_time(ranch_id)),
         time_zone=load_time_zone(inputs.time_zone),
         positions={dev_eui: convert_to_degrees(point) for dev_eui, point in inputs.positions.items()},
-        water_points=[Landmark(each.name, each.geometry) for each in records if each.kind == "water_point"],
+        water_points=[
+            Landmark(record.name, record.geometry) for record in records if record.kind == "water_point"
+        ],
         hazards=inputs.ranch_map.hazards,
         paddocks={record.id: record for record in records if record.kind == "paddock"},
         accepts_far_fence=request.confirm_far_fence,

@@ -52,7 +52,12 @@ async def fetch_estimates(
     live_view: LiveView, ranch_id: str, statuses: Iterable[EditStatus]
 ) -> RanchView | None:
     """Ask the ranch's owner about the edits that have pending collars, if there are any."""
-    versions = [version for _, each in statuses if each.counts["pending"] for version in each.versions]
+    versions = [
+        version
+        for _, edit_status in statuses
+        if edit_status.counts["pending"]
+        for version in edit_status.versions
+    ]
     return await live_view.get_ranch(ranch_id, versions) if versions else None
 
 

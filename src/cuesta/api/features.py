@@ -34,13 +34,13 @@ def create_feature_router(kind: FeatureKind) -> APIRouter:
         records = await features.list_features(context.database, ranch_id, [kind], cursor or "", limit + 1)
         items = [Feature.model_validate(record) for record in records]
         if kind == "hazard":
-            items += (each for each in await _list_areas(context, ranch_id) if each.id > (cursor or ""))
+            items += (area for area in await _list_areas(context, ranch_id) if area.id > (cursor or ""))
         return build_page(sorted(items, key=lambda item: item.id), limit, lambda item: item.id)
 
     @router.get("/{feature_id}", name=f"get_{kind}")
     async def get_feature(context: Context, ranch_id: RanchId, feature_id: ResourceId) -> Feature:
         areas = await _list_areas(context, ranch_id) if kind == "hazard" else []
-        if area := next((each for each in areas if each.id == feature_id), None):
+        if area := next((area for area in areas if area.id == feature_id), None):
             return area
         return Feature.model_validate(
             await features.get_feature(context.database, ranch_id, kind, feature_id)

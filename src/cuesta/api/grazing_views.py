@@ -19,9 +19,10 @@ def build_records(
 ) -> GrazingRecords:
     history.check_ids(paddock_id, herd_id)
     items = [
-        _build_record(history, each, span)
-        for each in _select_occupancies(history, span)
-        if paddock_id in (None, each.paddock_id) and herd_id in (None, history.herd_ids.get(each.herd_key))
+        _build_record(history, occupancy, span)
+        for occupancy in _select_occupancies(history, span)
+        if paddock_id in (None, occupancy.paddock_id)
+        and herd_id in (None, history.herd_ids.get(occupancy.herd_key))
     ]
     return GrazingRecords(items=items, known_since=_convert_optional_time(history.known_since))
 
@@ -47,7 +48,9 @@ def build_summary(history: GrazingHistory, span: Span) -> GrazingSummary:
 
 def _select_occupancies(history: GrazingHistory, span: Span) -> list[Occupancy]:
     return [
-        each for each in history.occupancies if each.started_at <= span.end and each.ended_at > span.start
+        occupancy
+        for occupancy in history.occupancies
+        if occupancy.started_at <= span.end and occupancy.ended_at > span.start
     ]
 
 
@@ -76,10 +79,11 @@ def _summarize_paddock(
 ) -> PaddockGrazing:
     outline = history.get_outline(paddock_id)
     periods = join_spans(
-        Span(max(each.started_at, span.start), min(each.ended_at, span.end)) for each in occupancies
+        Span(max(occupancy.started_at, span.start), min(occupancy.ended_at, span.end))
+        for occupancy in occupancies
     )
-    animal_days = [measure_animal_days(each, span) for each in occupancies]
-    areas_ha = [history.get_outline(paddock_id, each.started_at).area_ha for each in occupancies]
+    animal_days = [measure_animal_days(occupancy, span) for occupancy in occupancies]
+    areas_ha = [history.get_outline(paddock_id, occupancy.started_at).area_ha for occupancy in occupancies]
     rest_start = find_rest_start(history.grazed_spans.get(paddock_id, ()), span.end)
     return PaddockGrazing(
         paddock_id=paddock_id,
@@ -87,7 +91,7 @@ def _summarize_paddock(
         is_on_map=_is_on_map(history, paddock_id),
         geometry=outline.geometry,
         area_ha=round(outline.area_ha, _DECIMAL_COUNT),
-        herd_ids=sorted({history.herd_ids.get(each.herd_key, "") for each in occupancies} - {""}),
+        herd_ids=sorted({history.herd_ids.get(occupancy.herd_key, "") for occupancy in occupancies} - {""}),
         period_count=len(periods),
         grazed_days=round(sum(end - start for start, end in periods) / DAY_S, _DECIMAL_COUNT),
         animal_days=round(sum(animal_days), _DECIMAL_COUNT),
@@ -95,7 +99,9 @@ def _summarize_paddock(
             sum(days / area for days, area in zip(animal_days, areas_ha, strict=True)), _DECIMAL_COUNT
         ),
         animal_count=sum(
-            each.animal_count for each in occupancies if each.started_at < span.end <= each.ended_at
+            occupancy.animal_count
+            for occupancy in occupancies
+            if occupancy.started_at < span.end <= occupancy.ended_at
         ),
         last_grazed_at=_convert_optional_time(rest_start),
         rest_days=_measure_rest_days(rest_start, span.end),

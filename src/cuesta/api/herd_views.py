@@ -110,8 +110,10 @@ def _mark_edits(statuses: Sequence[EditStatus | None], risks: StandingRisks) -> 
 
 def _mark_edit(edit: Edit, findings: Sequence[Finding]) -> Edit:
     """Findings that name collars are not cached, because they change with each report."""
-    if all(each.is_whole_herd for each in findings):
-        return _mark_herd_edit(edit, tuple((each.risk, each.herd_id, each.move) for each in findings))
+    if all(finding.is_whole_herd for finding in findings):
+        return _mark_herd_edit(
+            edit, tuple((finding.risk, finding.herd_id, finding.move) for finding in findings)
+        )
     return _replace_warnings(edit, findings)
 
 
@@ -124,7 +126,7 @@ def _mark_herd_edit(edit: Edit, risks: tuple[tuple[Risk, str | None, MoveReferen
 
 def _replace_warnings(edit: Edit, findings: Sequence[Finding]) -> Edit:
     warnings = msgspec.to_builtins(build_marks(findings))
-    warnings += [each for each in edit.warnings if each["code"] in LASTING_DRAFT_CODES]
+    warnings += [warning for warning in edit.warnings if warning["code"] in LASTING_DRAFT_CODES]
     return edit if warnings == edit.warnings else replace(edit, warnings=warnings)
 
 
@@ -157,7 +159,9 @@ async def describe_herds(
     """Return each `Herd` as a value for `msgspec.json`, which can embed edits that are already encoded."""
     view, later_moves = await asyncio.gather(
         fetch_herd_estimates(context, ranch_id, records),
-        asyncio.to_thread(lambda: [_encode_edits(each.edits[_ESTIMATED_COUNT:], None) for each in records]),
+        asyncio.to_thread(
+            lambda: [_encode_edits(record.edits[_ESTIMATED_COUNT:], None) for record in records]
+        ),
     )
     return await asyncio.to_thread(lambda: list(map(describe_herd, records, later_moves, repeat(view))))
 
@@ -189,7 +193,9 @@ def describe_herd_counts(status: HerdStatus) -> dict[str, Any]:
 def describe_herd(record: HerdRecord, later_moves: list[Raw], view: RanchView | None) -> dict[str, Any]:
     status, edits, last_change, risks = record
     warnings = build_warnings(risks.findings)
-    switching = {dev_eui for each in warnings if each.code == "may_still_switch" for dev_eui in each.dev_euis}
+    switching = {
+        dev_eui for warning in warnings if warning.code == "may_still_switch" for dev_eui in warning.dev_euis
+    }
     herd = Herd.model_validate(
         {
             **describe_herd_counts(status),

@@ -112,7 +112,7 @@ class LoadBalancer:
 class LoadBalancers:
     def __init__(self, urls: Sequence[str], peers: Peers) -> None:
         self._peers = peers
-        self._by_address = {each.address: each for each in map(LoadBalancer, urls)}
+        self._by_address = {balancer.address: balancer for balancer in map(LoadBalancer, urls)}
 
     def start_probes(self, tasks: BackgroundTasks) -> None:
         for load_balancer in self._by_address.values():

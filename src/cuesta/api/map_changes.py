@@ -31,9 +31,9 @@ async def assess_features(
     ranch: RanchSnapshot, records: Sequence[FeatureRecord], deleted_keys: Sequence[FeatureKey] = ()
 ) -> MapRisks:
     """Return the risks of saving `records` and deleting `deleted_keys`. A repetition has the same risks."""
-    saved_features = _convert_records(each for each in records if each.kind != "water_point")
+    saved_features = _convert_records(record for record in records if record.kind != "water_point")
     saved_features += _convert_records(await _list_other_parcels(ranch, records, deleted_keys))
-    deleted_ids = {each.feature_id for each in deleted_keys if each.kind == "paddock"}
+    deleted_ids = {deleted_key.feature_id for deleted_key in deleted_keys if deleted_key.kind == "paddock"}
     if not (saved_features or deleted_ids):
         return MapRisks()
     findings = await assess_map_change(ranch, saved_features, deleted_ids)
@@ -53,7 +53,9 @@ async def save_features(
     risks = await assess_features(ranch, records, deleted_keys)
     await keep_former_outlines(ranch, records, deleted_keys)
     await features.change_features(connection, ranch_id, records, deleted_keys)
-    first_conflicts = {(each.herd_id, each.hazard_name): each for each in reversed(risks.conflicts)}
+    first_conflicts = {
+        (conflict.herd_id, conflict.hazard_name): conflict for conflict in reversed(risks.conflicts)
+    }
     events = []
     for each in reversed(first_conflicts.values()):
         details = each.model_dump(include={"herd_id", "paddock_name", "hazard_name"})
@@ -67,17 +69,17 @@ async def _list_other_parcels(
     ranch: RanchSnapshot, records: Sequence[FeatureRecord], deleted_keys: Sequence[FeatureKey]
 ) -> list[FeatureRecord]:
     """A boundary is the union of its parcels, so a change of one is assessed with all the others."""
-    keys = [*deleted_keys, *((each.kind, each.id) for each in records)]
+    keys = [*deleted_keys, *((record.kind, record.id) for record in records)]
     if not (changed_ids := {feature_id for kind, feature_id in keys if kind == "boundary"}):
         return []
     parcels = await features.fetch_features(ranch.connection, ranch.ranch_id, ["boundary"])
-    return [each for each in parcels if each.id not in changed_ids]
+    return [parcel for parcel in parcels if parcel.id not in changed_ids]
 
 
 def _convert_records(records: Iterable[FeatureRecord]) -> list[MapFeature]:
     return [
-        MapFeature(each.kind, each.id, each.name, msgspec.json.encode(each.geometry).decode())
-        for each in records
+        MapFeature(record.kind, record.id, record.name, msgspec.json.encode(record.geometry).decode())
+        for record in records
     ]
 
 

@@ -35,7 +35,7 @@ _Verify = Annotated[bool, Query(description="Whether the server must accept the 
 async def list_networks(context: Context) -> Page[Network]:
     """List all networks in one page, the default one first."""
     ranch_counts = await records.count_ranches(context.database)
-    items = [_convert_network(each, ranch_counts) for each in (await _load_networks(context)).values()]
+    items = [_convert_network(network, ranch_counts) for network in (await _load_networks(context)).values()]
     return Page(items=items, next_cursor=None)
 
 
@@ -165,7 +165,8 @@ async def _load_networks(context: ApiContext) -> dict[str, networks.Network]:
     """Return the settings as they were saved, without the effect of shared gateways."""
     _, stored = await records.load_networks(context.database, context.settings.fleet_key)
     return {DEFAULT_NETWORK_ID: networks.build_default_network(context.settings)} | {
-        each.network_id: networks.build_network(each, context.settings.delivery) for each in stored
+        stored_network.network_id: networks.build_network(stored_network, context.settings.delivery)
+        for stored_network in stored
     }
 
 

@@ -64,7 +64,7 @@ async def build_overviews(context: ApiContext, summaries: Sequence[RanchSummary]
     for gateway in await fetch_gateway_loads(context, [summary.ranch_id for summary in summaries]):
         gateways[gateway.ranch_id].append(gateway)
     delays = await asyncio.gather(
-        *(_fetch_delay(context, convert_ranch(each), gateways[each.ranch_id]) for each in summaries)
+        *(_fetch_delay(context, convert_ranch(summary), gateways[summary.ranch_id]) for summary in summaries)
     )
     return {
         delay.id: Overview(
@@ -99,7 +99,7 @@ def find_delay_cause(
 
 async def _fetch_delay(context: ApiContext, ranch: Ranch, gateways: Sequence[GatewayLoad]) -> RanchDelay:
     cause, gateway = find_delay_cause(ranch, gateways)
-    blocked_count = sum(each.pending_collar_count for each in gateways if each.is_silent)
+    blocked_count = sum(gateway.pending_collar_count for gateway in gateways if gateway.is_silent)
     is_progressing = ranch.queue_length > max(blocked_count, ranch.unreachable_count)
     view = await context.live_view.get_ranch(ranch.id, with_completion=True) if is_progressing else None
     fields = {
@@ -122,6 +122,6 @@ def _build_heading(delay: RanchDelay, gateways: Sequence[GatewayLoad]) -> Headin
         not silent_ids,
         delay.name,
     )
-    names = [delay.id, delay.name, *(f"{each.gateway_id}\n{each.name or ''}" for each in gateways)]
+    names = [delay.id, delay.name, *(f"{gateway.gateway_id}\n{gateway.name or ''}" for gateway in gateways)]
     search_text = "\n".join(names).casefold()
     return Heading(delay.id, rank, search_text, delay.collar_count, delay.queue_length, silent_ids)

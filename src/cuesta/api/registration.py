@@ -58,7 +58,7 @@ async def register_collars(
     if change.summary.created_count and not operation.submission.is_dry_run:
         response.status_code = 201
     return RegistrationResult(
-        collar_count=len({each.dev_eui for each in records}),
+        collar_count=len({record.dev_eui for record in records}),
         created_count=change.summary.created_count,
         **describe_result(change),
     )

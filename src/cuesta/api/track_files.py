@@ -19,11 +19,11 @@ def export_track_geojson(track: Track, name: str) -> bytes:
     """Return a feature for each segment, with the times of its positions, and one for each fence."""
     features = []
     for segment in _split_segments(track, max_longitude_step=180):  # RFC 7946 cuts at the antimeridian.
-        coordinates = [(each.position.longitude, each.position.latitude) for each in segment]
+        coordinates = [(point.position.longitude, point.position.latitude) for point in segment]
         geometry: dict[str, Any] = {"type": "LineString", "coordinates": coordinates}
         if len(segment) == 1:
             geometry = {"type": "Point", "coordinates": coordinates[0]}
-        times = [each.time for each in segment]
+        times = [point.time for point in segment]
         properties = {"kind": "track", "name": name, "started_at": times[0], "ended_at": times[-1]}
         properties |= {"dev_eui": segment[0].dev_eui, "times": times}
         features.append({"type": "Feature", "properties": properties, "geometry": geometry})
@@ -50,19 +50,21 @@ def export_track_gpx(track: Track, name: str) -> bytes:
 
 
 def export_track_csv(track: Track, name: str) -> bytes:
-    paddock_names: dict[int | None, str | None] = {each.version: each.paddock_name for each in track.fences}
+    paddock_names: dict[int | None, str | None] = {
+        fence.version: fence.paddock_name for fence in track.fences
+    }
     rows = (
         (
-            format_time(each.time),
-            each.position.longitude,
-            each.position.latitude,
-            each.dev_eui,
-            each.follows_gap,
-            each.fence_version,
-            paddock_names.get(each.fence_version),
+            format_time(point.time),
+            point.position.longitude,
+            point.position.latitude,
+            point.dev_eui,
+            point.follows_gap,
+            point.fence_version,
+            paddock_names.get(point.fence_version),
             name,
         )
-        for each in track.items
+        for point in track.items
     )
     return export_csv([*_CSV_COLUMNS, "name"], rows)
 

@@ -118,12 +118,12 @@ def _convert_track(stored: StoredTrack, span: Span, kept_since: float) -> Track:
         for time, point, dev_eui in stored.points
     ]
     fences = [
-        each._asdict()
+        fence._asdict()
         | {
-            "geometry": format_fence(each.fence),
-            "previous_geometry": each.previous_fence and format_fence(each.previous_fence),
+            "geometry": format_fence(fence.fence),
+            "previous_geometry": fence.previous_fence and format_fence(fence.previous_fence),
         }
-        for each in stored.fences
+        for fence in stored.fences
     ]
     return Track.model_validate(
         {

@@ -41,7 +41,7 @@ def apply_edit(model: RanchModel, request: EditRequest, response: EditResponse) 
     model = model.advance_time(saved_s)
     key = request.idempotency_key
     if request.released_herd_ids:
-        herd_ids = tuple(each for each in request.released_herd_ids if each in model.herd_keys)
+        herd_ids = tuple(herd_id for herd_id in request.released_herd_ids if herd_id in model.herd_keys)
         return apply_operation(model, operations.ReleaseHerds(key, herd_ids))
     if request.herd_id is None:
         return apply_operation(model, operations.ReleaseRanch(key))
@@ -97,7 +97,9 @@ class _Replay:
     def __init__(self, ranch: RanchHistory) -> None:
         self.evidence: list[Event] = []  # The events that are being compared.
         self._ranch = ranch
-        self._collars = {dev_eui: each for dev_eui, each in ranch.collars.items() if each.retired_at == inf}
+        self._collars = {
+            dev_eui: collar for dev_eui, collar in ranch.collars.items() if collar.retired_at == inf
+        }
         self._assignments = AssignmentLog()
         self._shapes = collect_all_shapes(ranch)
 
@@ -135,7 +137,10 @@ class _Replay:
                 fence = model.get_due_fence(dev_eui)
                 collar = self._collars[dev_eui]
                 confirmations = _list_confirmations(collar, read)
-                if not any(comparison.is_fence(each.geometry, fence, self._shapes) for each in confirmations):
+                if not any(
+                    comparison.is_fence(confirmation.geometry, fence, self._shapes)
+                    for confirmation in confirmations
+                ):
                     detail = f"herd {herd_id} is ready, but collar {dev_eui} has not confirmed its due fence"
                     raise MismatchError("readiness", detail)
 
@@ -151,7 +156,11 @@ class _Replay:
             return
         member = model.collars[collar.dev_eui]
         last_move = [model.get_due_move(member, model.now_s), *model.list_future_moves(member)][-1]
-        changes = [each for each in collar.list_enforcements() if each.version == read.confirmed_version]
+        changes = [
+            enforcement
+            for enforcement in collar.list_enforcements()
+            if enforcement.version == read.confirmed_version
+        ]
         self.evidence = [*changes, read]
         geometry = changes[-1].geometry if changes else None
         comparison.require_fence(
@@ -165,8 +174,10 @@ def _list_confirmations(collar: CollarHistory, read: HerdRead) -> list[Enforceme
         (v for v, response in collar.ingestions.items() if response.time < read.started_at), default=0
     )
     versions = {
-        each.version
-        for each in collar.acknowledgements
-        if each.version >= ingested and each.time <= read.time and not each.is_stored_only
+        acknowledgement.version
+        for acknowledgement in collar.acknowledgements
+        if acknowledgement.version >= ingested
+        and acknowledgement.time <= read.time
+        and not acknowledgement.is_stored_only
     }
-    return [each for each in collar.list_enforcements() if each.version in versions]
+    return [enforcement for enforcement in collar.list_enforcements() if enforcement.version in versions]

@@ -20,7 +20,7 @@ def check_tracks(ranch: RanchHistory) -> Iterator[Violation]:
 
 def _find_error(track: TrackListing, reports: Sequence[PositionReport]) -> str | None:
     """The positions must be those of separate reports, in the order of those reports."""
-    fixes = sorted({(each.simulated_s, *each.position) for each in reports})
+    fixes = sorted({(report.simulated_s, *report.position) for report in reports})
     next_index = 0
     for time_s, *position in track.points:
         # A listed time is the report's timestamp, rounded down to a second.

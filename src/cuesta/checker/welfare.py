@@ -39,8 +39,8 @@ class _CollarRecord:
         self.listing = listing
         self.worn_from_s = worn_from_s
         self.reports = reports
-        self.accepted_times_s = {each.simulated_s for each in reports if each.is_accepted}
-        self.counts = dict(sorted((each.simulated_s, each.counts) for each in reports if each.counts))
+        self.accepted_times_s = {report.simulated_s for report in reports if report.is_accepted}
+        self.counts = dict(sorted((report.simulated_s, report.counts) for report in reports if report.counts))
         self._times_s = list(self.counts)
         self.required_times_s = [
             time_s
@@ -59,12 +59,14 @@ def check_welfare(ranch: RanchHistory) -> Iterator[Violation]:
     """Only a scenario with `animals.duration_s` has a listing."""
     if (listing := ranch.welfare_listing) is None:
         return
-    registration_times_s = {each.dev_eui: each.simulated_s for each in ranch.registration_responses}
+    registration_times_s = {
+        response.dev_eui: response.simulated_s for response in ranch.registration_responses
+    }
     records = [
         _CollarRecord(
-            each, ranch.collars[each.dev_eui].welfare_reports, registration_times_s.get(each.dev_eui, 0)
+            collar, ranch.collars[collar.dev_eui].welfare_reports, registration_times_s.get(collar.dev_eui, 0)
         )
-        for each in listing.collars
+        for collar in listing.collars
     ]
     for record in records:
         for message in (*_check_total(record), *_check_days(record), *_check_states(record, listing)):
@@ -121,8 +123,10 @@ def _measure_coverage(record: _CollarRecord, day: ListedDay, start_s: float, end
 def _check_states(record: _CollarRecord, listing: WelfareListing) -> Iterator[str]:
     event_counts = listing.event_counts.get(record.listing.dev_eui, {})
     for event_type, times_s in {
-        "animal_motionless": {each.simulated_s for each in record.reports if each.is_motionless},
-        "pulse_limit_reached": {each.simulated_s for each in record.reports if each.is_pulse_limit_reached},
+        "animal_motionless": {report.simulated_s for report in record.reports if report.is_motionless},
+        "pulse_limit_reached": {
+            report.simulated_s for report in record.reports if report.is_pulse_limit_reached
+        },
     }.items():
         accepted_count = len(times_s & record.accepted_times_s)
         if accepted_count >= ALERT_REPORT_COUNT and not event_counts.get(event_type):
@@ -136,14 +140,14 @@ def _check_animals(records: Sequence[_CollarRecord], listing: WelfareListing) ->
     for record in records:
         by_animal[record.listing.animal_id].append(record)
     for animal_id, collars in by_animal.items():
-        if (shown := listing.animal_totals[animal_id]) != _add_counts([each.total for each in collars]):
+        if (shown := listing.animal_totals[animal_id]) != _add_counts([collar.total for collar in collars]):
             yield f"animal {animal_id} has a total of {shown}, which is not the sum of its collars'"
         pulse_counts: Counter[float] = Counter()
-        for day in (day for each in collars for day in each.listing.days):
+        for day in (day for collar in collars for day in collar.listing.days):
             pulse_counts[day.start_s] += day.counts.pulse_count if day.counts else 0
         day_count = sum(count >= MANY_PULSES_COUNT for count in pulse_counts.values())
         events = [
-            listing.event_counts.get(each.listing.dev_eui, {}).get("many_pulses", 0) for each in collars
+            listing.event_counts.get(collar.listing.dev_eui, {}).get("many_pulses", 0) for collar in collars
         ]
         if sum(events) != day_count:
             yield f"animal {animal_id} has {sum(events)} events many_pulses for {day_count} such days"

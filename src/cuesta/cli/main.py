@@ -149,7 +149,7 @@ def main() -> None:
 
 
 def _add_default_subcommand(arguments: list[str]) -> list[str]:
-    has_only_options = all(each.startswith("-") and each != "--help" for each in arguments[1:2])
+    has_only_options = all(argument.startswith("-") and argument != "--help" for argument in arguments[1:2])
     for entry in COMMANDS:
         if entry.default_subcommand and arguments[:1] == [entry.name] and has_only_options:
             return [entry.name, entry.default_subcommand, *arguments[1:]]

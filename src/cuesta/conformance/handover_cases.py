@@ -86,7 +86,9 @@ def check_handover_seam(script: Script) -> None:
 
 def _check_exits(script: Script, offsets: Iterable[Point], origin: Point = CENTER) -> None:
     """Check a fix at each of `offsets`, each after one in the middle of the first paddock."""
-    script.check_fixes(add_points(origin, each) for offset in offsets for each in ((100, 0), offset))
+    script.check_fixes(
+        add_points(origin, displacement) for offset in offsets for displacement in ((100, 0), offset)
+    )
 
 
 def check_handover_tolerance(script: Script) -> None:
@@ -247,7 +249,7 @@ def check_correction_zones(script: Script) -> None:
         _send_correction(script, Fence((create_rectangle(100, -100, 400, 0), *zones)), _FIRST)
         # Fixes within the margin of the second paddock close no fence, but their runs arm the zones.
         _check_walk(script, [190] * waiting_fix_count, northing=60)
-        script.check_fixes(add_points(CENTER, (120, each)) for each in (northing, -70, -30))
+        script.check_fixes(add_points(CENTER, (120, y)) for y in (northing, -70, -30))
 
 
 def check_correction_margin(script: Script) -> None:

@@ -56,7 +56,7 @@ def regroup_suspended_pens(before: PlanState, after: PlanState) -> PlanState:
         # What these releases suspended has resumed or was dropped, so their undo must not restore it.
         for release_id in set(target_ids).difference(source_ids):
             after, _ = _take_individual_moves(after, release_id, cohort.dev_euis, _list_keys)
-        for release_id in [each for each in source_ids if each not in target_ids]:
+        for release_id in [source_id for source_id in source_ids if source_id not in target_ids]:
             after, parts = _take_individual_moves(after, release_id, cohort.dev_euis, _list_keys)
             if target_ids:
                 for members, part in parts:

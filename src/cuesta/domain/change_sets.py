@@ -54,7 +54,7 @@ class ChangeSet(Struct, frozen=True):
 
     def list_edit_ids(self) -> set[str]:
         moves: list[Move | MoveChange] = [*self.added_moves, *self.dropped_moves]
-        moves += [move for each in self.fences for move in (each.before, each.after)]
+        moves += [move for fence in self.fences for move in (fence.before, fence.after)]
         return {move.edit_id for move in moves if move.edit_id}
 
 
@@ -121,7 +121,7 @@ def _list_subjects(before: PlanState, after: PlanState) -> Iterator[_Subject]:
         if key in after.herds:
             new_steps = after.list_herd_steps(after.herds[key])
         else:  # A merge loses no move of which the remaining herd has a copy.
-            keys = {move.key for each in after.herds.values() for move in each.moves}
+            keys = {move.key for new_herd in after.herds.values() for move in new_herd.moves}
             new_steps = [steps[0], *(step for step in steps[1:] if step.move.key in keys)]
         yield _Subject(frozenset(), herd, after.herds.get(key, herd), steps, new_steps)
     for cohort in after.cohorts:
@@ -170,10 +170,10 @@ def _compute_digest(before: PlanState, change_set: ChangeSet) -> str:
     content = [
         [(key, before.herds[key].version) for key in change_set.herd_keys if key in before.herds],
         [
-            (each.herd_id, each.dev_euis, each.before.key, each.after.fence_digest)
-            for each in change_set.fences
+            (fence.herd_id, fence.dev_euis, fence.before.key, fence.after.fence_digest)
+            for fence in change_set.fences
         ],
-        [msgspec.structs.replace(each, edit_id="") for each in change_set.added_moves],
+        [msgspec.structs.replace(move, edit_id="") for move in change_set.added_moves],
         change_set.dropped_moves,
         change_set.penned_dev_euis,
         change_set.created_herds,

@@ -177,7 +177,9 @@ def _create_moves(
 def _insert_move(timeline: Timeline, move: Move, policy: ScheduledMovePolicy | None) -> Timeline:
     earlier_moves = list_due_moves(timeline, move.starts_at)
     if move.is_scheduled:
-        earlier_moves = tuple(each for each in earlier_moves if each.starts_at < move.starts_at)
+        earlier_moves = tuple(
+            earlier_move for earlier_move in earlier_moves if earlier_move.starts_at < move.starts_at
+        )
     later_moves = list_pending_moves(timeline, move.starts_at)
     if later_moves and policy is None:
         raise ScheduledMoveError(later_moves)

@@ -73,9 +73,9 @@ def find_latest_deactivations(
     for version in versions:
         new = possible_versions.get(version)  # None for a version of another ranch.
         if new and new.handover.is_correction:  # It can close any of the open fences and keep an older one.
-            enforced = {each: set() for each in enforced}
+            enforced = {enforced_version: set() for enforced_version in enforced}
         if version in confirmed_times:
-            held = {each: possible_versions[each] for each in enforced}
+            held = {enforced_version: possible_versions[enforced_version] for enforced_version in enforced}
             kept = (
                 _list_kept_versions(held, confirmed_version, new, version in handover_versions) if new else ()
             )
@@ -87,7 +87,9 @@ def find_latest_deactivations(
                     del enforced[each]
             confirmed_version = version
         if version in settled_times:
-            for each in [each for each in enforced if each < confirmed_version]:
+            for each in [
+                enforced_version for enforced_version in enforced if enforced_version < confirmed_version
+            ]:
                 end_times[each] = max(settled_times[version], replaced_times[confirmed_version])
                 del enforced[each]
         if new:
@@ -113,13 +115,16 @@ def _list_kept_versions(
     # A collar ignores a move to its active fence, so the handover into that fence continues.
     continued_versions = [
         version
-        for version, each in held.items()
-        if each.fence == new.fence
-        and (version == confirmed_version or (version > confirmed_version and each.handover.predecessors))
+        for version, held_version in held.items()
+        if held_version.fence == new.fence
+        and (
+            version == confirmed_version
+            or (version > confirmed_version and held_version.handover.predecessors)
+        )
     ]
     version_limit = math.inf if has_handover else max(continued_versions, default=0)
     return [
         version
-        for version, each in held.items()
-        if version < version_limit and each.fence.rings and each.fence != new.fence
+        for version, held_version in held.items()
+        if version < version_limit and held_version.fence.rings and held_version.fence != new.fence
     ]

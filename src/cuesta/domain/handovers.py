@@ -84,7 +84,11 @@ def choose_handovers(
         preceding = versions.get(usual_predecessors[version])
         _check_requested_handover(new, preceding)
         preceding_versions = usual_predecessors[version], *origins[version].preceding_versions
-        planned = [versions[each] for each in dict.fromkeys(preceding_versions) if each in versions]
+        planned = [
+            versions[preceding_version]
+            for preceding_version in dict.fromkeys(preceding_versions)
+            if preceding_version in versions
+        ]
         if (handover := _choose_handover(new, planned, origins[version])).predecessors:
             handovers[version], versions[version] = handover, new._replace(handover=handover)
     return handovers
@@ -108,9 +112,9 @@ def list_excess_origins(holdings: Holdings, fence: Fence) -> list[Fence]:
         counts.update(dict.fromkeys(group.holding.enforced[-1:], len(group.dev_euis)))
     if len(counts) <= MAX_PREDECESSOR_COUNT:
         return []
-    joining = _select_joining((each for each, _ in counts.most_common()), fence)
-    excess_count = max((counts[each] for each in joining[MAX_PREDECESSOR_COUNT:]), default=0)
-    return [each for each in joining if counts[each] <= excess_count]
+    joining = _select_joining((counted_fence for counted_fence, _ in counts.most_common()), fence)
+    excess_count = max((counts[excess_fence] for excess_fence in joining[MAX_PREDECESSOR_COUNT:]), default=0)
+    return [joining_fence for joining_fence in joining if counts[joining_fence] <= excess_count]
 
 
 def _add_origins(
@@ -125,7 +129,7 @@ def _add_origins(
     ends_at = route.start_times[index + 1] if index + 1 < len(route.start_times) else math.inf
     earlier_versions = [route.origin_version, *route.versions[:index]][: -MISSED_MOVE_LIMIT - 2 : -1]
     origins.preceding_versions.append(earlier_versions[0])
-    origins.earlier += (versions[each].fence for each in earlier_versions if each in versions)
+    origins.earlier += (versions[version].fence for version in earlier_versions if version in versions)
     origins.is_due |= index == 0
     if index == 0 and route.origin_version in versions:
         origins.replaced.append(versions[route.origin_version].fence)
@@ -141,13 +145,18 @@ def _add_origins(
 def _choose_handover(new: VersionFence, planned: Sequence[VersionFence], origins: _Origins) -> Handover:
     """`planned` holds the versions that precede `new` in its collars' plans, the most common first."""
     # A collar can have missed a preceding version of the same fence, and then needs that one's handover.
-    inherited = next((each.handover for each in planned if each.fence == new.fence), Handover())
+    inherited = next(
+        (planned_version.handover for planned_version in planned if planned_version.fence == new.fence),
+        Handover(),
+    )
     if not is_handover_requested(new.requested_handover, new.urgent, new.kind):
         # A collar ignores a move to its active fence, so a handover that is in progress continues.
         is_in_progress = origins.is_due and not set(inherited.predecessors).isdisjoint(origins.enforced)
         return inherited if is_in_progress else Handover()
     enforced = [fence for fence, _ in origins.enforced.most_common()]
-    expected = _select_joining([*enforced, *(each.fence for each in planned)], new.fence)
+    expected = _select_joining(
+        [*enforced, *(planned_version.fence for planned_version in planned)], new.fence
+    )
     previous_fence = next(iter(expected), inherited.previous_fence)
     # The fences that collars hold now include all inherited ones that a due version can still need.
     unheld = (

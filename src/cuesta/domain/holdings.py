@@ -121,13 +121,13 @@ class Holdings:
 
     def refit_collar(self, dev_eui: str, position: Point | None) -> "Holdings":
         """Return the holdings once `dev_eui` is on another animal, which was last seen at `position`."""
-        groups = [replace(each, dev_euis=each.dev_euis - {dev_eui}) for each in self.groups]
+        groups = [replace(group, dev_euis=group.dev_euis - {dev_eui}) for group in self.groups]
         if group := self._groups_by_dev_eui.get(dev_eui):
             groups.append(
                 HoldingGroup(group.holding._replace(has_entered=False), group.cohort_id, frozenset([dev_eui]))
             )
         positions = {**self.positions, dev_eui: position}
-        return Holdings(groups, {key: each for key, each in positions.items() if each})
+        return Holdings(groups, {key: position for key, position in positions.items() if position})
 
     @cached_property
     def _groups_by_dev_eui(self) -> dict[str, HoldingGroup]:
@@ -164,8 +164,10 @@ def list_open_fences_after(
     """
     if fence == holding.active:
         return holding.open_fences  # The collar changes nothing, whatever the move requests.
-    origins = [each for each in holding.enforced if holding.can_hand_over(each, fence)]
-    open_fences = [each for each in holding.enforced if each != fence]
+    origins = [
+        enforced_fence for enforced_fence in holding.enforced if holding.can_hand_over(enforced_fence, fence)
+    ]
+    open_fences = [enforced_fence for enforced_fence in holding.enforced if enforced_fence != fence]
     if not (is_requested and origins) or len(open_fences) + bool(holding.unconfirmed) > MAX_OPEN_FENCE_COUNT:
         return ()
     latest = (*holding.unconfirmed, holding.active)[0]
@@ -173,11 +175,19 @@ def list_open_fences_after(
         for origin in reversed(origins):
             if origin.contains(position):
                 return (origin,)
-    unconfirmed = (each for each in holding.unconfirmed if each.rings and each != fence)
+    unconfirmed = (
+        unconfirmed_fence
+        for unconfirmed_fence in holding.unconfirmed
+        if unconfirmed_fence.rings and unconfirmed_fence != fence
+    )
     return tuple(dict.fromkeys((*unconfirmed, *open_fences)))
 
 
 def may_lose_handover(holding: Holding, fence: Fence) -> bool:
     """Return whether the animal can enter a fence that does not join `fence` before the move arrives."""
-    reachable = (each for each in (*holding.unconfirmed, holding.active) if each.rings and each != fence)
-    return not all(holding.can_hand_over(each, fence) for each in reachable)
+    reachable = (
+        held_fence
+        for held_fence in (*holding.unconfirmed, holding.active)
+        if held_fence.rings and held_fence != fence
+    )
+    return not all(holding.can_hand_over(reachable_fence, fence) for reachable_fence in reachable)

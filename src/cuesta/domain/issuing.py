@@ -109,7 +109,9 @@ def issue_versions(
     The collars of `unserved_dev_euis` need a handover that their new herd's versions lack, and adopt none.
     """
     removal_id = after.derive_id("removal")
-    parts = [_start_part(after, each, version_floor, removal_id) for each in after.cohorts if each.herd_key]
+    parts = [
+        _start_part(after, cohort, version_floor, removal_id) for cohort in after.cohorts if cohort.herd_key
+    ]
     _adopt_versions(
         [part for part in parts if part.cohort.dev_euis.isdisjoint(unserved_dev_euis)], version_floor
     )
@@ -289,7 +291,9 @@ def _build_cohort(
         changed_dev_euis=[dev_eui for part in changed for dev_eui in part.cohort.dev_euis],
         has_new_due_version=any(part.cohort.schedule.versions[0] != versions[0] for part in parts),
         new_versions=[
-            each for each in map(NewVersion, versions, edit_ids, times) if each[0] not in known_versions
+            new_version
+            for new_version in map(NewVersion, versions, edit_ids, times)
+            if new_version[0] not in known_versions
         ],
         withdrawn_versions=sorted(set(stored_versions[1:]).difference(versions)),
     )

@@ -19,7 +19,9 @@ def compute_patch(before: PlanState, after: PlanState) -> Patch:
         (cohort.dev_euis, _compare(before.get_origin(cohort).individual_moves, cohort.individual_moves))
         for cohort in after.cohorts
     ]
-    return Patch({key: patch for key, patch in herds.items() if patch}, [each for each in collars if each[1]])
+    return Patch(
+        {key: patch for key, patch in herds.items() if patch}, [collar for collar in collars if collar[1]]
+    )
 
 
 def amend_individual_moves(
@@ -46,7 +48,11 @@ def build_edit_patch(state: PlanState, edit_id: str) -> Patch:
 
     return Patch(
         {key: patch for key, herd in state.herds.items() if (patch := find_move(herd.moves))},
-        [(each.dev_euis, patch) for each in state.cohorts if (patch := find_move(each.individual_moves))],
+        [
+            (cohort.dev_euis, patch)
+            for cohort in state.cohorts
+            if (patch := find_move(cohort.individual_moves))
+        ],
     )
 
 

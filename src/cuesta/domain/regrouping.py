@@ -65,7 +65,9 @@ def has_due_fence(state: PlanState, dev_eui: str) -> bool:
 
 def refuse_fence_removal(before: PlanState, after: PlanState) -> None:
     """Raise if a collar has a due fence in `before` and none in `after`, which can be another ranch's."""
-    fenced = frozenset[str]().union(*(each.dev_euis for each in before.cohorts if _is_fenced(before, each)))
+    fenced = frozenset[str]().union(
+        *(cohort.dev_euis for cohort in before.cohorts if _is_fenced(before, cohort))
+    )
     removal_counts: Counter[str] = Counter()
     for cohort in after.cohorts:
         if not _is_fenced(after, cohort):
@@ -77,9 +79,9 @@ def refuse_fence_removal(before: PlanState, after: PlanState) -> None:
 def list_regrouped_collars(before: PlanState, after: PlanState) -> frozenset[str]:
     """Return the collars that are in one herd in `before`, and in another in `after`."""
     cohorts = (
-        each
-        for each in after.cohorts
-        if each.cohort_id and each.herd_key not in (NO_HERD.key, before.get_origin(each).herd_key)
+        cohort
+        for cohort in after.cohorts
+        if cohort.cohort_id and cohort.herd_key not in (NO_HERD.key, before.get_origin(cohort).herd_key)
     )
     return frozenset[str]().union(*(cohort.dev_euis for cohort in cohorts))
 
@@ -134,7 +136,7 @@ def merge_herds(state: PlanState, herd_id: str, source_ids: Set[str]) -> PlanSta
         raise InvalidInputError(f"herd {herd_id!r} cannot be merged into itself")
     keys = {state.get_herd(source_id).key for source_id in source_ids}
     herd_ids = {
-        dev_eui: herd_id for each in state.cohorts if each.herd_key in keys for dev_eui in each.dev_euis
+        dev_eui: herd_id for cohort in state.cohorts if cohort.herd_key in keys for dev_eui in cohort.dev_euis
     }
     state = join_herds(state, herd_ids, Regrouping())
     for source_id in source_ids:
@@ -154,7 +156,9 @@ def delete_herd(state: PlanState, herd_id: str) -> PlanState:
     if count := sum(len(cohort.dev_euis) for cohort in state.cohorts if cohort.herd_key == herd.key):
         message = f"herd {herd_id!r} has {count} active collars; move or retire them first"
         raise ConflictError(message, "herd_not_empty", herd_id=herd_id, count=count)
-    return replace(state, herds={key: each for key, each in state.herds.items() if key != herd.key})
+    return replace(
+        state, herds={key: other_herd for key, other_herd in state.herds.items() if key != herd.key}
+    )
 
 
 def copy_moves(moves: Timeline, herd_key: str) -> tuple[Timeline, list[EditCopy]]:
@@ -212,7 +216,7 @@ def _summarize_plan(herd: Herd, now: float) -> tuple[object, ...]:
     return (
         suspended_plan,
         due_move.fence_digest,
-        *((each.starts_at, each.fence_digest) for each in pending_moves),
+        *((move.starts_at, move.fence_digest) for move in pending_moves),
     )
 
 

@@ -54,7 +54,9 @@ def cancel_move(state: PlanState, edit_id: str) -> PlanState:
         keys = list_cancelled_keys(timeline, edit_id, state.now)
         return tuple(move for move in timeline if move.key not in keys) if keys else timeline
 
-    cohorts = [replace(each, individual_moves=drop_move(each.individual_moves)) for each in state.cohorts]
+    cohorts = [
+        replace(cohort, individual_moves=drop_move(cohort.individual_moves)) for cohort in state.cohorts
+    ]
     result = replace(state, cohorts=cohorts)
     for herd in state.herds.values():
         if (moves := drop_move(herd.moves)) is not herd.moves:
@@ -162,7 +164,7 @@ def revert_releases(
     def find_next_id(plans: PlanState) -> str | None:
         moves = [get_due_move(plans.herds[key].moves, plans.now) for key in keys]
         moves = [
-            each for each in moves if each.release_id and (not release_ids or each.release_id in release_ids)
+            move for move in moves if move.release_id and (not release_ids or move.release_id in release_ids)
         ]
         return max(moves, key=attrgetter("key"), default=NO_MOVE).release_id
 

@@ -67,7 +67,10 @@ class Herd:
         for key in (self.key, *self.source_keys):
             if part := patch.herds.get(key):
                 dropped_keys = {
-                    each for move in self.moves if move.key in part.added_keys for each in move.dropped_keys
+                    dropped_key
+                    for move in self.moves
+                    if move.key in part.added_keys
+                    for dropped_key in move.dropped_keys
                 }
                 moves = tuple(move for move in part.removed_moves if move.key not in dropped_keys)
                 return key, TimelinePatch(part.added_keys, moves)
@@ -188,7 +191,7 @@ class PlanState:
         return {
             (release_id, move.key)
             for release_id, patch in self.release_patches.items()
-            if any(each.release_id == release_id for each in herd.moves)
+            if any(move.release_id == release_id for move in herd.moves)
             for move in herd.find_part(patch)[1].removed_moves
         }
 

@@ -113,7 +113,11 @@ def apply_reading(
         return counters, []
     # The stimuli can be from any time of the span, so they leave its other days and herds unknown.
     day = get_local_date(read_at, time_zone)
-    counts = [count for each, count in covered if (count.day, each.herd_key) == (day, wearing.herd_key)]
+    counts = [
+        count
+        for covered_wearing, count in covered
+        if (count.day, covered_wearing.herd_key) == (day, wearing.herd_key)
+    ]
     return counters, [*counts, DayCount(wearing.period_index, day, start, read_at, 0, cue_count, pulse_count)]
 
 
@@ -136,8 +140,8 @@ def _count_first_reading(
 
 def _find_only_wearer(start: float, end: float, wearings: Sequence[Wearing]) -> Wearing | None:
     """Return the wearing at `end`, unless the collar has been on another animal since `start`."""
-    overlapping = [each for each in wearings if each.started_at <= end and each.ended_at > start]
-    is_unique = len({each.animal_key for each in overlapping}) == 1
+    overlapping = [wearing for wearing in wearings if wearing.started_at <= end and wearing.ended_at > start]
+    is_unique = len({overlapping_wearing.animal_key for overlapping_wearing in overlapping}) == 1
     return overlapping[-1] if is_unique and overlapping[-1].ended_at > end else None
 
 

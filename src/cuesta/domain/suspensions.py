@@ -43,7 +43,7 @@ def list_suspended_moves(state: PlanState) -> dict[str, list[Move]]:
 
 def list_gained_pens(before: PlanState, after: PlanState, herd_key: str) -> Iterator[Move]:
     """Yield the individual moves that a collar of the herd has in `after`, and not in `before`."""
-    for cohort in (each for each in after.cohorts if each.herd_key == herd_key):
+    for cohort in (cohort for cohort in after.cohorts if cohort.herd_key == herd_key):
         keys = {0, *(move.key for move in before.get_origin(cohort).individual_moves)}
         yield from (
             move for move in list_live_moves(cohort.individual_moves, after.now) if move.key not in keys
@@ -75,7 +75,7 @@ def _list_moves_of_removed_collars(
     before: PlanState, after: PlanState, resumed_before: PlanState
 ) -> Iterator[ForfeitedMove]:
     """Yield the suspended individual moves of the collars that are retired or transferred."""
-    for cohort in (each for each in after.cohorts if not each.herd_key):
+    for cohort in (cohort for cohort in after.cohorts if not cohort.herd_key):
         for origin in resumed_before.partition_cohorts(cohort.dev_euis)[0]:
             moves = list_live_moves(origin.individual_moves, before.now)
             for move in _subtract_moves(resumed_before, moves, before.get_origin(cohort).individual_moves):

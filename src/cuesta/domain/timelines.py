@@ -169,4 +169,4 @@ def _get_end_time(move: Move, herd_moves: Timeline) -> float:
     if move.ends_after is None:
         return move.ends_at or math.inf
     later_moves = list_pending_moves(herd_moves, move.ends_after)
-    return next((each.starts_at for each in later_moves if each.is_scheduled), math.inf)
+    return next((later_move.starts_at for later_move in later_moves if later_move.is_scheduled), math.inf)

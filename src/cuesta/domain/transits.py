@@ -65,7 +65,9 @@ def find_destination(timeline: Timeline, move: Move) -> Move | None:
 def mark_transits(due_move: Move, former_moves: Timeline, moves: Timeline) -> Timeline:
     """Set `transit` on those of a plan's pending `moves` that repeat or retime one of `former_moves`."""
     transits = [(move.fence_digest, move.transit) for move in former_moves if move.transit]
-    joined_digests = [(digest, {each.origin_digest, each.destination_digest}) for digest, each in transits]
+    joined_digests = [
+        (digest, {transit.origin_digest, transit.destination_digest}) for digest, transit in transits
+    ]
     marked = [due_move, *moves, NO_MOVE]
     former_keys = {move.key for move in former_moves}
     new_indexes = [index for index, move in enumerate(moves, 1) if move.key not in former_keys]
@@ -104,7 +106,7 @@ def link_transits(former_moves: Timeline, timeline: Timeline, new_keys: Containe
 def extend_due_transit(former: Timeline, timeline: Timeline, now: float) -> Timeline:
     """If `timeline` replaces a destination that was postponed in `former`, record its time in the transit."""
     move = get_due_move(former, now)
-    old, new = (next(iter(list_pending_moves(each, now)), NO_MOVE) for each in (former, timeline))
+    old, new = (next(iter(list_pending_moves(moves, now)), NO_MOVE) for moves in (former, timeline))
     if not (
         move.transit
         and move == get_due_move(timeline, now)
@@ -113,7 +115,7 @@ def extend_due_transit(former: Timeline, timeline: Timeline, now: float) -> Time
     ):
         return timeline
     extended = structs.replace(move, transit=structs.replace(move.transit, ends_at=old.starts_at))
-    return tuple(extended if each == move else each for each in timeline)
+    return tuple(extended if planned_move == move else planned_move for planned_move in timeline)
 
 
 def drop_stale_transits(timeline: Timeline, now: float) -> Timeline:

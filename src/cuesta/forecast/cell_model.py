@@ -53,18 +53,22 @@ class CellModel:
             if herd.observations
         }
         observations = [observation for herd in self.herds.values() for observation in herd.observations]
-        self._has_groups = any(each.has_heard_group for each in observations)
+        self._has_groups = any(observation.has_heard_group for observation in observations)
         self._warm_up_s = _GROUP_WARM_UP_S if self._has_groups else _WARM_UP_S
-        gateway_ids = sorted({gateway_id for each in observations for gateway_id in each.signals_dbm})
-        self._gateways = {each: forecast.gateways.get(each, ObservedGateway()) for each in gateway_ids}
-        learned_limits = [each.learned_downlink_limit for each in self._gateways.values()]
+        gateway_ids = sorted(
+            {gateway_id for observation in observations for gateway_id in observation.signals_dbm}
+        )
+        self._gateways = {
+            gateway_id: forecast.gateways.get(gateway_id, ObservedGateway()) for gateway_id in gateway_ids
+        }
+        learned_limits = [gateway.learned_downlink_limit for gateway in self._gateways.values()]
         settings = ranches[0].settings or forecast.settings
         limit = settings.max_downlinks_per_minute or median_low([*filter(None, learned_limits)] or [0])
         self._settings = settings = replace_fields(settings, max_downlinks_per_minute=limit)
         counts = sum_counts(ranch.link_counts for ranch in ranches)
         radio = RadioSettings(
             region=settings.region,
-            min_spreading_factor=median_low(each.spreading_factor for each in observations),
+            min_spreading_factor=median_low(observation.spreading_factor for observation in observations),
             rx2_spreading_factor=settings.rx2_spreading_factor,
             max_downlinks_per_minute=limit,
             duty_cycle_model=settings.duty_cycle_model,
@@ -106,7 +110,7 @@ class CellModel:
             run.save_edit(edit, fence)
         while run.cell.time_s < end_s and not (
             run.cell.is_converged()
-            or (is_planned and not any(each.pending_count for each in run.reconcilers.values()))
+            or (is_planned and not any(reconciler.pending_count for reconciler in run.reconcilers.values()))
         ):
             run.advance(run.cell.time_s + 60)
         return {
@@ -180,9 +184,11 @@ class CellModel:
                 firmware = _create_firmware(f"{next(serials):016X}", capabilities)
                 firmware.flash = Flash(library=herd.held_fences[: firmware.capabilities.library_size])
                 # A stream of its own keeps a collar's other links the same beside a new gateway.
-                stream = create_stream(scenario.seed, firmware.dev_eui)
-                first_uplink_s = stream.uniform(0, scenario.collar.idle_interval_s)
-                shadowing_db = [stream.gauss(loss_db, links.shadowing_sigma_db) for loss_db in losses_db]
+                random_generator = create_stream(scenario.seed, firmware.dev_eui)
+                first_uplink_s = random_generator.uniform(0, scenario.collar.idle_interval_s)
+                shadowing_db = [
+                    random_generator.gauss(loss_db, links.shadowing_sigma_db) for loss_db in losses_db
+                ]
                 collars.append(
                     CollarLayout(
                         firmware.dev_eui,
@@ -211,14 +217,18 @@ def _create_firmware(dev_eui: str, capabilities: Capabilities | None) -> Collar:
 
 def _list_effective_capabilities(herd: ObservedHerd) -> list[Capabilities | None]:
     """Leave the groups capability to only as many collars as hear group frames in the real herd."""
-    member_count = round(len(herd.capabilities) * fmean(each.has_heard_group for each in herd.observations))
+    member_count = round(
+        len(herd.capabilities) * fmean(observation.has_heard_group for observation in herd.observations)
+    )
     capable_indices = [
-        index for index, each in enumerate(herd.capabilities) if each and each.has_signed_groups
+        index
+        for index, capabilities in enumerate(herd.capabilities)
+        if capabilities and capabilities.has_signed_groups
     ]
     excess_indices = set(capable_indices[member_count:])
     return [
-        replace(each, groups=False) if each and index in excess_indices else each
-        for index, each in enumerate(herd.capabilities)
+        replace(capabilities, groups=False) if capabilities and index in excess_indices else capabilities
+        for index, capabilities in enumerate(herd.capabilities)
     ]
 
 
@@ -237,7 +247,10 @@ def _install_memberships(run: CellRun, layout: CellLayout) -> None:
 
 def _count_channels(ranches: Sequence[ObservedRanch]) -> int:
     frequencies_hz = [
-        each.frequency_hz for ranch in ranches for herd in ranch.herds for each in herd.observations
+        observation.frequency_hz
+        for ranch in ranches
+        for herd in ranch.herds
+        for observation in herd.observations
     ]
     default_count = RadioSettings().channel_count
     # A few uplinks cannot have used all channels.

@@ -42,7 +42,7 @@ class Area:
     @classmethod
     def unite(cls, polygons: Sequence[Polygon]) -> Self:
         origin = polygons[0].bounds[0]
-        shapes = [_move_near(each, origin) for each in polygons]
+        shapes = [_move_near(polygon, origin) for polygon in polygons]
         check_extent(shapely.box(*shapely.total_bounds(shapes)))
         return cls(shapely.union_all(shapes))
 
@@ -50,7 +50,7 @@ class Area:
         return shapely.to_wkb(self._shape)
 
     def to_geojson(self) -> dict[str, Any]:
-        polygons = [each["coordinates"] for each in _format_polygons(self._shape)]
+        polygons = [polygon["coordinates"] for polygon in _format_polygons(self._shape)]
         return {"type": "MultiPolygon", "coordinates": polygons}
 
     def limit_positions(self) -> "Area":
@@ -130,4 +130,4 @@ def _cover_shape(shape: BaseGeometry, max_position_count: int) -> BaseGeometry:
 
 
 def _format_polygons(shape: BaseGeometry) -> list[dict[str, Any]]:
-    return [format_geometry(shapely.orient_polygons(each)) for each in list_polygons(shape)]
+    return [format_geometry(shapely.orient_polygons(polygon)) for polygon in list_polygons(shape)]

@@ -31,7 +31,9 @@ class Boundary:
     def _projected_land(self) -> tuple[LocalProjection, BaseGeometry]:
         parcels = [Landmark("", json.loads(text)).build_shape() for text in self._geojson_texts]
         projection = LocalProjection(parcels[0])
-        land = shapely.union_all([projection.project_geometry(each).buffer(TOLERANCE_M) for each in parcels])
+        land = shapely.union_all(
+            [projection.project_geometry(parcel).buffer(TOLERANCE_M) for parcel in parcels]
+        )
         return projection, land
 
     def _find_outside_position(self, fence: Fence) -> Position | None:

@@ -50,5 +50,5 @@ def count_positions(points: NDArray[np.int64], area: BaseGeometry | None = None)
         (columns, rows), counts = cells, np.bincount(indexes.ravel(), counts).astype(int)
     width_deg, height_deg = width / GRID_UNITS_PER_DEGREE, height / GRID_UNITS_PER_DEGREE
     centres = wrap_longitude((columns + 0.5) * width_deg).round(6), ((rows + 0.5) * height_deg).round(6)
-    result = list(zip(*(each.tolist() for each in (*centres, counts)), strict=True))
+    result = list(zip(*(array.tolist() for array in (*centres, counts)), strict=True))
     return Density(round(height * _METRES_PER_UNIT), width_deg, height_deg, result)

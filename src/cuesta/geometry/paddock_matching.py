@@ -138,13 +138,13 @@ class PaddockMatcher:
         """Return the outlines of `time` near a fence, each with its area and the area that they share."""
         shape, shared_areas = self._shapes[index], self._shared_areas[index]
         indexes = self._find_neighbours(index)
-        if missing := [each for each in indexes if each not in shared_areas]:
+        if missing := [index for index in indexes if index not in shared_areas]:
             areas = shapely.area(shapely.intersection(shape, self._shapes[missing]))
             shared_areas.update(zip(missing, areas.tolist(), strict=True))
         return [
-            (outline, self._areas[each], shared_areas[each])
-            for each in indexes
-            if shared_areas[each]
-            for outline in self._indexed_outlines[each]
+            (outline, self._areas[index], shared_areas[index])
+            for index in indexes
+            if shared_areas[index]
+            for outline in self._indexed_outlines[index]
             if outline is self.get_outline(outline.paddock_id, time) and outline.replaced_at > time
         ]

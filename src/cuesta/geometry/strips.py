@@ -71,7 +71,8 @@ def _select_connected_land(sweep: Sweep, start_m2: float, end_m2: float, previou
     def is_connected(land: BaseGeometry) -> bool:
         with_previous = land | previous.buffer(_COLLINEAR_TOLERANCE_M, join_style="mitre")
         return all(
-            len(list_polygons(each)) == 1 and not has_new_bottleneck(each) for each in (land, with_previous)
+            len(list_polygons(shape)) == 1 and not has_new_bottleneck(shape)
+            for shape in (land, with_previous)
         )
 
     if is_connected(new_land):

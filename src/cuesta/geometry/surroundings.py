@@ -28,7 +28,7 @@ def select_surroundings(geometries: Sequence[dict[str, Any]], points: Collection
     west, south, east, north = shapely.MultiPoint(list(map(convert_to_degrees, points))).bounds
     margin = max(east - west, north - south, _MIN_MARGIN_DEGREES)
     area = shapely.box(west - margin, south - margin, east + margin, north + margin)
-    clipped = [clip_to_box(shape(each), area) for each in geometries]
+    clipped = [clip_to_box(shape(geometry), area) for geometry in geometries]
     for tolerance in _TOLERANCES_DEGREES:
         simplified = shapely.simplify(clipped, tolerance)
         if shapely.count_coordinates(simplified) <= _MAX_CORNER_COUNT:

@@ -85,7 +85,7 @@ def _check_herd_distance(
 def _check_water(
     polygon: Polygon, projection: LocalProjection, water_points: Sequence[Landmark]
 ) -> FenceWarning | None:
-    shapes = [each.build_shape() for each in water_points]
+    shapes = [point.build_shape() for point in water_points]
     # A ranch that has recorded no water points would otherwise get this warning on every edit.
     if not shapes or any(polygon.intersects(projection.project_geometry(shape)) for shape in shapes):
         return None

@@ -169,5 +169,7 @@ class HttpServer:
             checked_at = time.monotonic()
             # After a pause of this process, waiting requests are read first.
             await asyncio.sleep(_EXPIRY_INTERVAL_S)
-            for connection in [each for each in self._connections.values() if each.deadline < checked_at]:
+            for connection in [
+                connection for connection in self._connections.values() if connection.deadline < checked_at
+            ]:
                 connection.close()

@@ -73,7 +73,12 @@ class IngressRouter:
     def get_batch_interval(self) -> float:
         """Return the time for which the busiest node asks to collect webhooks."""
         return max(
-            (each.batch_interval_s for each in self.peers.connections.values() if each.status), default=0.0
+            (
+                connection.batch_interval_s
+                for connection in self.peers.connections.values()
+                if connection.status
+            ),
+            default=0.0,
         )
 
     def route_webhook(self, webhook: Webhook) -> None:
@@ -130,7 +135,8 @@ class IngressRouter:
 
     def describe_failures(self) -> str:
         return "; ".join(
-            f"{address}: {each.failure_reason}" for address, each in self.peers.connections.items()
+            f"{address}: {connection.failure_reason}"
+            for address, connection in self.peers.connections.items()
         )
 
     def _update_addresses(self) -> None:

@@ -140,7 +140,7 @@ class QueueClient:
 
         async def fetch_batch(batch: list[str]) -> list[DownlinkCounters | NetworkServerError]:
             results = await cast(RecordsApi, server.api).fetch_counters(batch)
-            errors = [each for each in results if isinstance(each, NetworkServerError)]
+            errors = [result for result in results if isinstance(result, NetworkServerError)]
             if len(errors) == len(results) and not isinstance(errors[0], PermissionDeniedError):
                 raise errors[0]
             return results

@@ -34,7 +34,9 @@ class DownlinkCounters(Struct, frozen=True, gc=False):
         else:
             used_counters = range(previous.network, self.network)
         return (
-            self.total - previous.total - len({each for each in reported_counters if each in used_counters})
+            self.total
+            - previous.total
+            - len({counter for counter in reported_counters if counter in used_counters})
         )
 
 
@@ -59,11 +61,11 @@ class FrameLog(Struct, frozen=True):
         """A frame has only the low 16 bits of its counter. Take the others from these full counters."""
         answers = [
             structs.replace(
-                each,
-                uplink_counter=_extend_counter(each.uplink_counter, uplink_counter),
-                counter=_extend_counter(each.counter, downlink_counter),
+                answer,
+                uplink_counter=_extend_counter(answer.uplink_counter, uplink_counter),
+                counter=_extend_counter(answer.counter, downlink_counter),
             )
-            for each in self.answers
+            for answer in self.answers
         ]
         first = self.first_uplink_counter
         return FrameLog(

@@ -154,7 +154,7 @@ class GrpcClient:
                 connection.transport.abort()
                 self._connections.remove(connection)
         self._timer = None
-        if self._waiting or any(each.exchanges for each in self._connections):
+        if self._waiting or any(connection.exchanges for connection in self._connections):
             self._timer = asyncio.get_running_loop().call_later(
                 DEADLINE_CHECK_INTERVAL_S, self._check_deadlines
             )

@@ -177,7 +177,7 @@ class Http1Client:
 
     def _check_deadlines(self) -> None:
         now = time.monotonic()
-        for connection in [each for each in self._busy if each.deadline < now]:
+        for connection in [connection for connection in self._busy if connection.deadline < now]:
             connection.discard_unsent_data()
             connection.abort(TimeoutError("timed out"))
         if (oldest := next(iter(self._idle), None)) and self._idle[oldest] < now:

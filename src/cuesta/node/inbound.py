@@ -43,7 +43,8 @@ def _convert_to_ages(use_times: Iterable[tuple[str, float]]) -> dict[str, float]
 def _restrict_request(request: Request, source: str) -> Request:
     """The ingress of a stored network can neither report for the default one, nor affect other ranches."""
     webhooks = [
-        (ranch_id, priority, event, each or source) for ranch_id, priority, event, each in request.webhooks
+        (ranch_id, priority, event, webhook_source or source)
+        for ranch_id, priority, event, webhook_source in request.webhooks
     ]
     return Request(webhooks, request.echoed_time, request.calls, outcome_counts=request.outcome_counts)
 

@@ -160,7 +160,7 @@ def _find_targets(service: "NotifyBase") -> dict[str, _Target]:
     ]
     if len(targets) != len(service):
         return {}
-    return {hashlib.sha256(repr(tuple(each)).encode()).hexdigest()[:32]: each for each in targets}
+    return {hashlib.sha256(repr(tuple(target)).encode()).hexdigest()[:32]: target for target in targets}
 
 
 def _build_label(value: object) -> str:

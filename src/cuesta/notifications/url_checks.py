@@ -41,7 +41,7 @@ def describe_dropped_recipient(
     """
     parameters = [
         (name, unquote(value))
-        for key, _, value in (each.partition("=") for each in url.partition("?")[2].split("&"))
+        for key, _, value in (parameter.partition("=") for parameter in url.partition("?")[2].split("&"))
         if (name := key.strip().lower()) in _RECIPIENT_PARAMETERS
     ]
     for name, count in Counter(name for name, _ in parameters).items():

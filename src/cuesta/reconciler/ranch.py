@@ -328,7 +328,7 @@ class RanchReconciler:
 
     def estimate_last_completion(self, now: float) -> float | None:
         estimates = (
-            self.estimator.estimate_version(each, now) for each in self._dispatcher.backlog.by_version
+            self.estimator.estimate_version(version, now) for version in self._dispatcher.backlog.by_version
         )
         return max((now + estimate.last_s for estimate in estimates if estimate), default=None)
 

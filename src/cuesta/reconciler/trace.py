@@ -99,16 +99,16 @@ def build_trace(
 ) -> DeliveryTrace:
     downlinks = [
         TracedDownlink(
-            each.downlink_id,
-            each.decided_at,
-            each.fragment.transfer.version if each.fragment else None,
-            each.fragment.fragment_index if each.fragment else None,
-            each.payload_bytes,
-            each.gateway_id,
-            each.state,
-            each.error,
+            downlink.downlink_id,
+            downlink.decided_at,
+            downlink.fragment.transfer.version if downlink.fragment else None,
+            downlink.fragment.fragment_index if downlink.fragment else None,
+            downlink.payload_bytes,
+            downlink.gateway_id,
+            downlink.state,
+            downlink.error,
         )
-        for each in reversed(queue.downlinks)
+        for downlink in reversed(queue.downlinks)
     ]
     if delivery is None:
         return DeliveryTrace(None, None, None, 0, [], uplinks, downlinks)

@@ -92,10 +92,10 @@ def _evaluate_exposures(
                 Finding(risk, herd.herd_id, reference, collars, is_whole_herd and not names_collars)
             )
     return [
-        each._replace(risk=Risk("no_handover", each.risk.severity))
-        if each.risk.code == "unfenced_walk" and each.move and each.move.edit_id in handover_edit_ids
-        else each
-        for each in findings
+        finding._replace(risk=Risk("no_handover", finding.risk.severity))
+        if finding.risk.code == "unfenced_walk" and finding.move and finding.move.edit_id in handover_edit_ids
+        else finding
+        for finding in findings
     ]
 
 
@@ -103,9 +103,9 @@ def _count_origins(exposures: Iterable[Exposure], circumstances: Circumstances) 
     """Count the different joining fences that precede each pending move, by its time and edit id."""
     contents = circumstances.contents
     walks = {
-        (each.step.starts_at, each.step.move.edit_id, contents[each.previous_move.edit_id].fence)
-        for each in exposures
-        if each.kind == "walk"
+        (exposure.step.starts_at, exposure.step.move.edit_id, contents[exposure.previous_move.edit_id].fence)
+        for exposure in exposures
+        if exposure.kind == "walk"
     }
     return Counter(
         (time, edit_id)
@@ -116,7 +116,9 @@ def _count_origins(exposures: Iterable[Exposure], circumstances: Circumstances) 
 
 def _has_joined_collar(affected: AffectedCollars, dev_euis: frozenset[str]) -> bool:
     return bool(
-        dev_euis.difference(*(each for risk, each in affected.items() if risk.code == "unfenced_walk"))
+        dev_euis.difference(
+            *(affected_collars for risk, affected_collars in affected.items() if risk.code == "unfenced_walk")
+        )
     )
 
 

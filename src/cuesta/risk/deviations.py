@@ -69,7 +69,8 @@ def _find_graph_risks(
     for risk in find_open_fence_risks(hazards, fences, plan.get_fence(0)) if fences else ():
         yield risk, plan.refer_to_step(0)
     severities: dict[Transition, Severity] = {
-        each: "danger" if plan.is_imminent(each.activate_at) else "note" for each in graph.late_transitions
+        transition: "danger" if plan.is_imminent(transition.activate_at) else "note"
+        for transition in graph.late_transitions
     }
     severities |= dict.fromkeys(graph.straggling_transitions, "danger")
     for transition, severity in severities.items():

@@ -81,7 +81,7 @@ def _find_last_affected_time(before: PlanState, after: PlanState) -> float:
     """Return a time after which the herds' own moves have the same exposures in both states."""
 
     def list_members(plans: PlanState) -> list[object]:
-        return [(each.herd_key, each.dev_euis, each.individual_moves) for each in plans.cohorts]
+        return [(cohort.herd_key, cohort.dev_euis, cohort.individual_moves) for cohort in plans.cohorts]
 
     if before.herds.keys() != after.herds.keys() or list_members(before) != list_members(after):
         return inf
@@ -147,7 +147,7 @@ def _list_step_exposures(
     yield "walk", previous_move
     fence, requests_handover, *_ = contents[move.edit_id]
     if fence.rings and not requests_handover and is_covered(contents[previous_move.edit_id].fence, fence):
-        yield from (("straggling", each) for each in _list_open_moves(steps[:index], contents))
+        yield from (("straggling", move) for move in _list_open_moves(steps[:index], contents))
 
 
 def _list_open_moves(steps: Sequence[Step], contents: Contents) -> Iterator[Move]:

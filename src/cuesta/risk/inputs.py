@@ -38,15 +38,17 @@ class RanchMap:
 
     def __init__(self, features: Iterable[MapFeature] = ()) -> None:
         features = list(features)
-        hazards = [each for each in features if each.kind == "hazard"]
-        self.hazards = HazardIndex([each.name for each in hazards], [each.geojson_text for each in hazards])
+        hazards = [feature for feature in features if feature.kind == "hazard"]
+        self.hazards = HazardIndex(
+            [hazard.name for hazard in hazards], [hazard.geojson_text for hazard in hazards]
+        )
         self.paddocks = {
-            each.feature_id: Paddock(each.name, each.geojson_text)
-            for each in features
-            if each.kind == "paddock"
+            feature.feature_id: Paddock(feature.name, feature.geojson_text)
+            for feature in features
+            if feature.kind == "paddock"
         }
-        self.boundary = Boundary([each.geojson_text for each in features if each.kind == "boundary"])
-        self.geojson_length = sum(len(each.geojson_text) for each in features)
+        self.boundary = Boundary([feature.geojson_text for feature in features if feature.kind == "boundary"])
+        self.geojson_length = sum(len(feature.geojson_text) for feature in features)
 
 
 class MoveContent(NamedTuple):

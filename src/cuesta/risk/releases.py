@@ -24,16 +24,16 @@ def assess_suspended_moves(
         yield Finding(_DROPS_MOVES, herd_id, circumstances.refer_to_move(move, after.now), dev_euis)
         if removes_fence:
             yield Finding(_REMOVES_FENCE, herd_id, None, dev_euis)
-    forfeited_keys = {each.move.key for each in circumstances.forfeited_moves}
+    forfeited_keys = {move.move.key for move in circumstances.forfeited_moves}
     for herd_key, moves in circumstances.suspended_moves.items():
         herd = before.herds[herd_key]
         later_herd = after.herds.get(herd_key)
         if later_herd and get_due_move(later_herd.moves, after.now).release_id:
             if is_herd_edit:
-                for move in (each for each in moves if each.key not in forfeited_keys):
+                for move in (move for move in moves if move.key not in forfeited_keys):
                     yield Finding(_KEEPS_MOVES, herd.herd_id, circumstances.refer_to_move(move, after.now))
             continue
-        if not later_herd and any(each.herd_key == herd_key for each in before.cohorts):
+        if not later_herd and any(cohort.herd_key == herd_key for cohort in before.cohorts):
             continue  # The herd is merged, so `forfeited_moves` has what its collars lose.
         resumed_keys = {move.key for move in list_gained_pens(before, after, herd_key)}
         resumed_keys.update(move.key for move in (later_herd.moves if later_herd else ()))

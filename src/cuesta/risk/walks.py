@@ -125,7 +125,11 @@ class WalkAssessor:
         self, holding: Holding, open_fences: tuple[Fence, ...], move: MoveContent
     ) -> Iterator[Risk]:
         fence = move.fence
-        origins = [each for each in holding.present_fences if each.rings and each != fence]
+        origins = [
+            present_fence
+            for present_fence in holding.present_fences
+            if present_fence.rings and present_fence != fence
+        ]
         if not origins:
             return
         if not fence.rings:

@@ -158,11 +158,11 @@ def sort_warnings(warnings: Iterable[RiskWarning]) -> list[RiskWarning]:
 
 def build_marks(findings: Iterable[Finding]) -> list[RiskWarning]:
     """Return the warnings of one move. They omit the DevEUIs, which keeps long plans small."""
-    findings = [each for each in findings if each.risk.code not in _DROPPED_MOVE_CODES]
+    findings = [finding for finding in findings if finding.risk.code not in _DROPPED_MOVE_CODES]
     return (
         [
-            structs.replace(each, dev_euis=[], locations=each.locations[:_MAX_MARK_LOCATION_COUNT])
-            for each in build_warnings(findings)
+            structs.replace(warning, dev_euis=[], locations=warning.locations[:_MAX_MARK_LOCATION_COUNT])
+            for warning in build_warnings(findings)
         ]
         if findings
         else []
@@ -177,10 +177,12 @@ def _rank_warning(warning: RiskWarning) -> tuple[int, int, float, str]:
 def _merge_findings(findings: Sequence[Finding]) -> RiskWarning:
     risk = findings[0].risk
     moves = sorted(
-        {each.move for each in findings if each.move}, key=lambda move: (_get_time(move), move.key)
+        {finding.move for finding in findings if finding.move}, key=lambda move: (_get_time(move), move.key)
     )
-    dev_euis = sorted(frozenset().union(*{each.dev_euis for each in findings if not each.is_whole_herd}))
-    names, locations = _merge_locations(tuple(each.risk for each in findings))
+    dev_euis = sorted(
+        frozenset().union(*{finding.dev_euis for finding in findings if not finding.is_whole_herd})
+    )
+    names, locations = _merge_locations(tuple(finding.risk for finding in findings))
     parameters = dict(risk.details)
     if count := len(moves if risk.code in _MOVE_COUNT_CODES else dev_euis):
         parameters["count"] = count

@@ -70,7 +70,7 @@ def build_networks(default: Network, records: Iterable[NetworkRecord]) -> dict[s
 
     A server counts only its own frames, so the backend enforces the duty cycle wherever a gateway is shared.
     """
-    networks = {each.network_id: build_network(each, default.delivery) for each in records}
+    networks = {record.network_id: build_network(record, default.delivery) for record in records}
     sharing_ids = {
         network_id
         for network in networks.values()

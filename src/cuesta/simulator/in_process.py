@@ -57,7 +57,9 @@ class CellRun:
         self._settings = settings
         self._random = create_stream(scenario.seed, "groups", layout.index)
         self._other_downlinks = [
-            each.other_downlinks for each in self.reconcilers.values() if each.other_downlinks
+            reconciler.other_downlinks
+            for reconciler in self.reconcilers.values()
+            if reconciler.other_downlinks
         ]
         self._parse_webhook = _PARSERS[settings.network_server]
         self._delayed_updates: list[tuple[float, Wakeup, DownlinkTracker]] = []  # This list is a heap.
@@ -94,7 +96,7 @@ class CellRun:
     def _run_events(self, until_s: float) -> None:
         cell, updates = self.cell, self._delayed_updates
         while cell.time_s < until_s and not cell.is_converged() and cell.get_next_event_time() < inf:
-            groups_s = min(each.groups.wakeup_at for each in self.reconcilers.values()) - EPOCH
+            groups_s = min(reconciler.groups.wakeup_at for reconciler in self.reconcilers.values()) - EPOCH
             outputs = cell.advance(
                 min(until_s, max(groups_s, cell.time_s), updates[0][0] if updates else inf)
             )

@@ -48,9 +48,11 @@ class FleetObserver:
             moves = None if self.moves is None else self.moves.get(ranch_id, {})
             ranch = await _observe_ranch(self.context, ranch_id, self.names[ranch_id], moves)
             ranches.append(replace(ranch, settings=self.settings[ranch_id]))
-        observations = (each for ranch in ranches for herd in ranch.herds for each in herd.observations)
+        observations = (
+            observation for ranch in ranches for herd in ranch.herds for observation in herd.observations
+        )
         gateway_ids = self.template.gateways.keys() & {
-            key for each in observations for key in each.signals_dbm
+            key for observation in observations for key in observation.signals_dbm
         }
         gateways = {gateway_id: self.template.gateways[gateway_id] for gateway_id in gateway_ids}
         return replace(self.template, cells=[ranches], gateways=gateways)
@@ -85,7 +87,9 @@ async def create_observer(context: ApiContext, request: ForecastRequest) -> Flee
     return FleetObserver(
         context,
         ForecastInput(context.settings.delivery, [], gateways, request.spread_s, request.deadline_s),
-        sorted(cells.values(), key=lambda cell: -sum(sum(herd_sizes[each].values()) for each in cell)),
+        sorted(
+            cells.values(), key=lambda cell: -sum(sum(herd_sizes[ranch_id].values()) for ranch_id in cell)
+        ),
         names,
         {ranch_id: settings.get(network_ids[ranch_id][0]) for ranch_id in names},
         herd_moves if request.moves else None,
@@ -111,9 +115,9 @@ async def _observe_ranch(
         herd_moves = dict(moves)
     survey = await context.live_view.get_survey(ranch_id) or RanchSurvey(LinkCounts(), [])
     observations = {
-        each.dev_eui: each
-        for each in survey.collars
-        if each.signals_dbm and each.spreading_factor in GATEWAY_SENSITIVITY_DBM
+        collar.dev_eui: collar
+        for collar in survey.collars
+        if collar.signals_dbm and collar.spreading_factor in GATEWAY_SENSITIVITY_DBM
     }
     herds = [
         ObservedHerd(

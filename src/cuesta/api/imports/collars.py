@@ -205,7 +205,7 @@ def _build_result(file: CollarFile, summaries: Sequence[ChangeSummary | None]) -
     change_digests = [
         summary and summary.change_set.digest.partition(RISK_SEPARATOR)[0] for summary in summaries
     ]
-    warnings = sort_warnings(each for summary in summaries if summary for each in summary.warnings)
+    warnings = sort_warnings(warning for summary in summaries if summary for warning in summary.warnings)
     values = {
         "rows": file.rows,
         "collar_count": sum(not row.is_left_out for row in file.rows),

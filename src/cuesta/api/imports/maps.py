@@ -108,7 +108,7 @@ async def _add_hazard_notes(context: ApiContext, ranch_id: str, items: Sequence[
     async with context.read_ranch(ranch_id) as ranch:
         conflicts = (await assess_features(ranch, records)).conflicts
     for name, herd_id, paddock_name in dict.fromkeys(
-        (each.hazard_name, each.herd_id, each.paddock_name) for each in conflicts
+        (conflict.hazard_name, conflict.herd_id, conflict.paddock_name) for conflict in conflicts
     ):
         message = f"meets a present or scheduled fence of herd {herd_id!r}" + (
             f", {paddock_name!r}" if paddock_name else ""

@@ -104,13 +104,13 @@ async def list_fenced_collars(
         if ranch_id:  # For a misspelled ranch, an empty list would mean that all its collars are released.
             await fetch_ranch(connection, ranch_id)
         herds = (await progress.fetch_progress(connection, release_id, get_time)).herds
-        herds = [each for each in herds if each.state != "resumed" and ranch_id in (None, each.ranch_id)]
+        herds = [herd for herd in herds if herd.state != "resumed" and ranch_id in (None, herd.ranch_id)]
         entries = await progress.list_fenced_collars(connection, herds, get_time, cursor or "", limit + 1)
         silent_ids = await progress.find_silent_gateways(
             connection, [collar for _, collar in entries], get_time
         )
     items = await asyncio.to_thread(
-        lambda: [views.convert_fenced_collar(*each, silent_ids) for each in entries]
+        lambda: [views.convert_fenced_collar(*entry, silent_ids) for entry in entries]
     )
     return build_page(items, limit, lambda each: each.dev_eui)
 
@@ -176,7 +176,7 @@ async def import_release_area(
 
 async def _parse_target(body: ReleaseTarget) -> requests.Target:
     area = None if body.geometry is None else await asyncio.to_thread(Area.parse, body.geometry)
-    return requests.Target(area, body.ranch_ids, [(each.ranch_id, each.herd_id) for each in body.herds])
+    return requests.Target(area, body.ranch_ids, [(herd.ranch_id, herd.herd_id) for herd in body.herds])
 
 
 async def _finish_request(

@@ -61,12 +61,23 @@ async def read_release(context: ApiContext, release_id: str, *, is_undo: bool = 
     counts = {}
     if is_undo:
         if not release.undone_at:
-            for herd in (each for each in result.herds if each.is_resumable):
+            for herd in (released_herd for released_herd in result.herds if released_herd.is_resumable):
                 herd.state = "resumed"
-        returning = [each for each in result.herds if each.state == "resumed" or each.is_resumable]
-        counts["hazard_remains"] = release.is_hazard * sum(each.reason == "fence" for each in returning)
-        counts["herds_left_alone"] = sum(each.state in ("fenced_again", "no_fence") for each in result.herds)
-    herds = [_describe_herd(each, each.state, each.fenced_count) for each in result.herds]
+        returning = [
+            released_herd
+            for released_herd in result.herds
+            if released_herd.state == "resumed" or released_herd.is_resumable
+        ]
+        counts["hazard_remains"] = release.is_hazard * sum(
+            released_herd.reason == "fence" for released_herd in returning
+        )
+        counts["herds_left_alone"] = sum(
+            released_herd.state in ("fenced_again", "no_fence") for released_herd in result.herds
+        )
+    herds = [
+        _describe_herd(released_herd, released_herd.state, released_herd.fenced_count)
+        for released_herd in result.herds
+    ]
     return await asyncio.to_thread(_build_release, release, herds, unlocated, result, counts)
 
 
@@ -78,7 +89,7 @@ async def preview_selection(release: ReleaseRecord, selection: Selection) -> Coo
         if area := selection.target.area:
             area = Area.from_bytes(release.area).add(area) if release.area else area
             record = replace(release, area=area.to_bytes(), is_hazard=True, ended_at=None, ended_by=None)
-        herds = [_describe_herd(each, "selected", None) for each in selection.herds]
+        herds = [_describe_herd(herd, "selected", None) for herd in selection.herds]
         counts = {"herds_approaching": len(selection.approaching_herds)}
         return _build_release(record, herds, selection.unlocated_herds, ReleaseProgress([], [], []), counts)
 
@@ -86,7 +97,7 @@ async def preview_selection(release: ReleaseRecord, selection: Selection) -> Coo
 
 
 def add_approach_warning(release: CooperativeRelease, selection: Selection) -> CooperativeRelease:
-    counts = {each.code: each.parameters["count"] for each in release.warnings}
+    counts = {warning.code: warning.parameters["count"] for warning in release.warnings}
     counts["herds_approaching"] = len(selection.approaching_herds)
     return release.model_copy(update={"warnings": _build_warnings(counts)})
 
@@ -130,7 +141,7 @@ def _build_release(
     warning_counts: dict[str, int],
 ) -> CooperativeRelease:
     area = Area.from_bytes(release.area) if release.area else None
-    found_count = sum(bool(each.reason) for each in unlocated_herds)
+    found_count = sum(bool(herd.reason) for herd in unlocated_herds)
     counts = warning_counts | {
         "ranches_failed": len(result.failures),
         "herds_found_in_area": found_count,
@@ -138,17 +149,17 @@ def _build_release(
         "no_herds": int(not herds),
         "ranches_pending": len(result.pending_ranch_ids),
     }
-    fenced_counts = [each["fenced_count"] for each in herds]
+    fenced_counts = [herd["fenced_count"] for herd in herds]
     fields = {
         "geometry": area and area.to_geojson(),
         "area_ha": area and area.measure_area_ha(),
         "herds": herds,
-        "unlocated_herds": [_describe_herd(each, "", None) for each in unlocated_herds],
-        "ranch_count": len({each["ranch_id"] for each in herds}),
-        "collar_count": sum(each["collar_count"] for each in herds),
+        "unlocated_herds": [_describe_herd(herd, "", None) for herd in unlocated_herds],
+        "ranch_count": len({herd["ranch_id"] for herd in herds}),
+        "collar_count": sum(herd["collar_count"] for herd in herds),
         "fenced_count": None if None in fenced_counts else sum(fenced_counts),
         "pending_ranch_ids": result.pending_ranch_ids,
-        "failed_ranches": [each._asdict() for each in result.failures],
+        "failed_ranches": [failure._asdict() for failure in result.failures],
         "warnings": _build_warnings(counts),
     }
     return CooperativeRelease.model_validate(asdict(release) | fields)

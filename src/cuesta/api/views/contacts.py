@@ -42,7 +42,9 @@ class ViewContacts:
         whole = {dev_eui for dev_eui, heard_at in self._heard_times.items() if start <= heard_at <= end}
         whole |= changed_dev_euis
         whole |= self.logged_dev_euis & self._timed_dev_euis
-        return Sweep(whole, {each for each in self.logged_dev_euis - whole if each in self._heard_times})
+        return Sweep(
+            whole, {dev_eui for dev_eui in self.logged_dev_euis - whole if dev_eui in self._heard_times}
+        )
 
     def finish_sweep(self, telemetry: Iterable[Telemetry]) -> None:
         self.logged_dev_euis = set()

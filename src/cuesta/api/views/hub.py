@@ -75,7 +75,9 @@ class ViewHub:
         self._drop_unwatched_views()
         if not self._views:
             return
-        self._weight = sum(max(1, each.collar_count / _COLLARS_PER_RANCH) for each in self._views.values())
+        self._weight = sum(
+            max(1, ranch_view.collar_count / _COLLARS_PER_RANCH) for ranch_view in self._views.values()
+        )
         self._snapshot, swept_views = await reads.run_tick(self._context, self._views, self._snapshot)
         for view in swept_views:
             view.sweep_at = self._draw_due_time(_SWEEP_PACE)
@@ -99,7 +101,7 @@ class ViewHub:
     def _drop_unwatched_views(self) -> None:
         now = time.monotonic()
         for view in list(self._views.values()):
-            view.subscribers = [each for each in view.subscribers if not each.is_closed]
+            view.subscribers = [subscriber for subscriber in view.subscribers if not subscriber.is_closed]
             if view.subscribers or view.newcomers or view.is_reloading:
                 view.watched_at = now
             elif view.mark is None or now - view.watched_at > _LINGER_S:
@@ -108,10 +110,10 @@ class ViewHub:
 
     def _start_reloads(self) -> None:
         while len(self._reloads) < _RELOAD_CONCURRENCY and (
-            view := next((each for each in self._waiting if not each.is_reloading), None)
+            view := next((subscriber for subscriber in self._waiting if not subscriber.is_reloading), None)
         ):
             del self._waiting[view]
-            view.newcomers = [each for each in view.newcomers if not each.is_closed]
+            view.newcomers = [newcomer for newcomer in view.newcomers if not newcomer.is_closed]
             view.is_stale, view.is_reloading = False, True
             view.reload_count += 1
             self._reloads.add(self._context.tasks.start(self._reload_view(view)))

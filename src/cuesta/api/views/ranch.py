@@ -82,7 +82,7 @@ class WatchedRanch:
         return [edit for herd in self.herds.values() for edit in herd.edits if edit]
 
     def has_plans_of(self, collars: Iterable[Collar]) -> bool:
-        return all(each.cohort_id in self._herd_ids or each.retired_at is not None for each in collars)
+        return all(collar.cohort_id in self._herd_ids or collar.retired_at is not None for collar in collars)
 
     def find_regrouped_herds(self, changes: Changes) -> set[str | None]:
         """Return the ids of the herds that gain or lose a collar, or in which one changes its plan."""
@@ -136,12 +136,12 @@ class WatchedRanch:
         for each in collars:
             member = _build_member(each.cohort_id, each.facts, each.animal_state)
             self._replace_member(each.dev_eui, member, cohort_ids)
-        changed = {self.herds[self._herd_ids[each]] for each in cohort_ids & self._herd_ids.keys()}
+        changed = {self.herds[self._herd_ids[cohort_id]] for cohort_id in cohort_ids & self._herd_ids.keys()}
         for herd in changed:
             self._count_herd(herd)
         herds = self.herds.values() if has_new_estimates else changed
         estimates = self.report.estimates
-        return {"herd_progress": [each.encoded_progress for each in herds if each.update_progress(estimates)]}
+        return {"herd_progress": [herd.encoded_progress for herd in herds if herd.update_progress(estimates)]}
 
     def set_checkpoint(self, checkpoint: Checkpoint) -> Update:
         self.checkpoint = checkpoint
@@ -197,7 +197,9 @@ class WatchedRanch:
 
     def _count_herd(self, herd: HerdView) -> None:
         readiness = herd.status.readiness
-        counters = (self._member_counts[each] for each in herd.plan.cohorts if each in self._member_counts)
+        counters = (
+            self._member_counts[cohort] for cohort in herd.plan.cohorts if cohort in self._member_counts
+        )
         herd.count_members({member: count for counts in counters for member, count in counts.items()})
         if herd.status.readiness != readiness:  # Most warnings begin or end with it.
             self.assessed_at = herd.assessed_at = -inf

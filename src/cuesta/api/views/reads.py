@@ -69,7 +69,7 @@ async def run_tick(
             mark = marks.get(ranch_id)
             if view.reload_count == reload_count:
                 view.is_stale |= mark is None or mark != view.mark or mark.next_due_at <= times[ranch_id]
-        current = [each.view for each in participants.values() if not each.view.is_stale]
+        current = [participant.view for participant in participants.values() if not participant.view.is_stale]
         sweeps = {
             v.ranch_id: v.contacts.plan_sweep(v.logged_dev_euis, v.checkpoint.time, times[v.ranch_id])
             for v in current
@@ -81,7 +81,7 @@ async def run_tick(
             for dev_eui in (sweeps[v.ranch_id].whole_collars if v.ranch_id in sweeps else v.logged_dev_euis)
         }
         dev_euis = [dev_eui for sweep in sweeps.values() for dev_eui in sweep.telemetry]
-        telemetry = {each.dev_eui: each for each in await fetch_telemetry(connection, dev_euis)}
+        telemetry = {row.dev_eui: row for row in await fetch_telemetry(connection, dev_euis)}
         changed: defaultdict[str, list[Collar]] = defaultdict(list)
         for collar in await fetch_collars_at(connection, collar_times):
             if collar.retired_at is None:
@@ -93,10 +93,12 @@ async def run_tick(
         collars = changed.get(view.ranch_id, [])
         update: Update = {"collars": await _encode_pushed_collars(view, collars)}
         sweep = sweeps.get(view.ranch_id)
-        reported = [telemetry[each] for each in sweep.telemetry if each in telemetry] if sweep else []
+        reported = (
+            [telemetry[dev_eui] for dev_eui in sweep.telemetry if dev_eui in telemetry] if sweep else []
+        )
         if reported and view.subscribers:
             update["telemetry"] = [
-                describe_telemetry(each) async for batch in iterate_batches(reported) for each in batch
+                describe_telemetry(row) async for batch in iterate_batches(reported) for row in batch
             ]
         _, reload_count, report = participants[view.ranch_id]
         if view.reload_count != reload_count:
@@ -132,7 +134,11 @@ async def _encode_pushed_collars(view: WatchedRanch, collars: Sequence[Collar]) 
     if len(collars) > MAX_PUSHED_COLLARS:
         for subscriber in view.subscribers:
             subscriber.close()
-    return await encode_collars(collars) if any(not each.is_closed for each in view.subscribers) else []
+    return (
+        await encode_collars(collars)
+        if any(not subscriber.is_closed for subscriber in view.subscribers)
+        else []
+    )
 
 
 async def reload_view(context: ApiContext, view: WatchedRanch, assessed_before: float) -> None:
@@ -146,7 +152,7 @@ async def reload_view(context: ApiContext, view: WatchedRanch, assessed_before: 
         own_position = Position(view.checkpoint)
         missed = {
             position: await change_feed.read_changes(ranch, position, _NO_LIMIT)
-            for position in {own_position, *(each.position for each in newcomers)}
+            for position in {own_position, *(newcomer.position for newcomer in newcomers)}
         }
         changes = missed[own_position]
         mark = (await fetch_ranch_marks(ranch.connection, [ranch_id]))[ranch_id]
@@ -164,7 +170,7 @@ async def reload_view(context: ApiContext, view: WatchedRanch, assessed_before: 
     update = _describe_changes(changes, await _encode_pushed_collars(view, changes.collars))
     first_updates = {
         position: _describe_changes(missed[position], await encode_collars(missed[position].collars))
-        for position in {each.position for each in newcomers}
+        for position in {newcomer.position for newcomer in newcomers}
     }
     if view.mark and (newcomers or mark != view.mark or view.next_report):
         view.report_at = 0  # Reading the gateways here would delay the statuses of a large ranch.

@@ -84,7 +84,9 @@ class Announcements:
                 transitions = [self._get_transition(plan[0])]
                 if warning.code in HAZARD_CODES:  # It also covers the earlier and the dropped moves.
                     pending_keys = {(move.fence, move.time_s) for move in plan[1:]}
-                    transitions = [each for key, each in self._transitions.items() if key not in pending_keys]
+                    transitions = [
+                        transition for key, transition in self._transitions.items() if key not in pending_keys
+                    ]
             else:
                 transitions = [self._get_transition([move for move in plan if move.time_s <= time_s][-1])]
             for transition in transitions:
@@ -108,17 +110,23 @@ class Announcements:
             for transition in self.list_transitions(observation.geometry):
                 due.hazard_names |= transition.hazard_names
             self._transitions = {
-                key: each
-                for key, each in self._transitions.items()
-                if each is due or each.time_s > observation.time_s
+                key: transition
+                for key, transition in self._transitions.items()
+                if transition is due or transition.time_s > observation.time_s
             }
 
     def list_transitions(self, geometry: Geometry) -> list[Transition]:
-        return [each for each in self._transitions.values() if is_fence(geometry, each.fence, self._shapes)]
+        return [
+            transition
+            for transition in self._transitions.values()
+            if is_fence(geometry, transition.fence, self._shapes)
+        ]
 
     def is_foreseeable(self, origin: Geometry, destination: Geometry) -> bool:
         """Return whether an operation could know that the collar would go from `origin` to `destination`."""
-        return any(self.may_start_from(each, origin) for each in self.list_transitions(destination))
+        return any(
+            self.may_start_from(transition, origin) for transition in self.list_transitions(destination)
+        )
 
     def has_missed_announced_walk(self, origin: Geometry, destination: Geometry) -> bool:
         """Return whether the plan led from `origin` to `destination` through an announced unfenced walk."""
@@ -128,11 +136,11 @@ class Announcements:
                 return True
             if not self.may_start_from(later, origin):
                 route.extend(
-                    each
-                    for each in self._transitions.values()
-                    if each.time_s < later.time_s
-                    and each.fence in later.planned_origins
-                    and each not in route
+                    transition
+                    for transition in self._transitions.values()
+                    if transition.time_s < later.time_s
+                    and transition.fence in later.planned_origins
+                    and transition not in route
                 )
         return False
 

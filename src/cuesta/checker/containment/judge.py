@@ -97,7 +97,7 @@ class ContainmentJudge:
             findings += self._start_gap(animal, previous, observation)
         elif previous and animal.gap and observation.version != previous.version:
             transitions = animal.announcements.list_transitions(observation.geometry)
-            animal.gap.is_announced |= any(each.codes & UNFENCED_CODES for each in transitions)
+            animal.gap.is_announced |= any(transition.codes & UNFENCED_CODES for transition in transitions)
         findings += self._check_hazards(animal, observation)
         due_move = model.get_due_move(model.collars[dev_eui], observation.time_s)
         animal.announcements.drop_passed_moves(due_move, observation)
@@ -134,8 +134,8 @@ class ContainmentJudge:
         passed = observation.preceding_geometry
         if observation.version != previous.version and passed not in (None, origin):
             animal.gap.is_announced |= any(
-                each.codes & UNFENCED_CODES and each.time_s <= observation.time_s
-                for each in animal.announcements.list_transitions(passed)
+                transition.codes & UNFENCED_CODES and transition.time_s <= observation.time_s
+                for transition in animal.announcements.list_transitions(passed)
             )
         if animal.gap.is_announced or len(previous.open_geometries) >= _MAX_OPEN_FENCE_COUNT:
             return []
@@ -150,7 +150,10 @@ class ContainmentJudge:
         # One body can make a collar pass through a planned removal, which ends any handover.
         follows_removal = (
             observation.follows_removal
-            and any(each.codes & _REMOVAL_CODES for each in animal.announcements.list_transitions(None))
+            and any(
+                transition.codes & _REMOVAL_CODES
+                for transition in animal.announcements.list_transitions(None)
+            )
             and any(() in transition.planned_origins for transition in transitions)
             and not animal.announcements.is_foreseeable(origin, destination)
         )
@@ -188,7 +191,10 @@ def _has_lost_containment(previous: Observation, observation: Observation) -> bo
         previous.is_enforcing
         and observation.containment == "not_entered"
         and land.compute_distance_m(observation.position, observation.geometry) > 0
-        and any(not land.compute_distance_m(observation.position, each) for each in previous.held_geometries)
+        and any(
+            not land.compute_distance_m(observation.position, geometry)
+            for geometry in previous.held_geometries
+        )
     )
 
 
@@ -213,7 +219,9 @@ def _list_exposing_fences(animal: _Animal, observation: Observation, hazard: Geo
     # A redraw takes back a fence that the animal has not entered, so that fence's warning no longer counts.
     active, *open_fences = observation.held_geometries
     transitions = [
-        each for each in animal.announcements.list_transitions(active) if each.time_s <= observation.time_s
+        transition
+        for transition in animal.announcements.list_transitions(active)
+        if transition.time_s <= observation.time_s
     ]
     applied_at_once = transitions and max(transitions, key=lambda each: each.time_s).held_origins
     if applied_at_once and len(open_fences) > 1 and land.is_redraw(open_fences[0], active):

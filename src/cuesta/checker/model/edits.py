@@ -46,8 +46,10 @@ def _resolve_time(ranch: RanchModel, time_s: float | None) -> float:
 
 def _insert_move(ranch: RanchModel, key: str, move: Move, policy: operations.Policy) -> None:
     pending = ranch.list_pending_moves(key)
-    apply_policy(ranch, key, [each for each in pending if each.time_s > move.time_s], policy)
-    ranch.drop_moves(key, [each for each in pending if each.time_s == move.time_s])
+    apply_policy(
+        ranch, key, [pending_move for pending_move in pending if pending_move.time_s > move.time_s], policy
+    )
+    ranch.drop_moves(key, [pending_move for pending_move in pending if pending_move.time_s == move.time_s])
     ranch.add_moves(key, [move])
 
 
@@ -64,7 +66,7 @@ def _set_end(ranch: RanchModel, collar: Collar, move: Move, edit: operations.Sav
             raise RefusalError("invalid_request")
         return move._replace(until_s=edit.until_s)
     if not edit.scheduled_moves and any(
-        each.time_s > move.time_s for each in ranch.list_future_moves(collar)
+        future_move.time_s > move.time_s for future_move in ranch.list_future_moves(collar)
     ):
         raise RefusalError("scheduled_move_conflict")
     if edit.scheduled_moves != "keep":
@@ -72,7 +74,7 @@ def _set_end(ranch: RanchModel, collar: Collar, move: Move, edit: operations.Sav
     if other := ranch.get_individual_move(collar, move.time_s):
         return move._replace(until_s=other.until_s, ends_at_herd_move=other.ends_at_herd_move)
     herd_moves = ranch.list_pending_moves(collar.herd_key)
-    return move._replace(ends_at_herd_move=any(each.time_s > move.time_s for each in herd_moves))
+    return move._replace(ends_at_herd_move=any(herd_move.time_s > move.time_s for herd_move in herd_moves))
 
 
 def save_transit(ranch: RanchModel, transit: operations.SaveTransit) -> None:
@@ -160,7 +162,12 @@ def cancel_edit(ranch: RanchModel, cancellation: operations.CancelEdit) -> None:
     def select_moves(moves: Timeline) -> list[Move]:
         pending = [move for move in moves if move.time_s > ranch.now_s]
         matches = [move for move in pending if move.name == cancellation.edit_name]
-        parts = [each for move in matches for each in pending if each.sequence == move.sequence]
+        parts = [
+            pending_move
+            for move in matches
+            for pending_move in pending
+            if pending_move.sequence == move.sequence
+        ]
         return parts if any(part.destination_s is not None for part in parts) else matches
 
     herd_keys = {key: key for key in ranch.herd_keys.values()}
@@ -185,4 +192,6 @@ def release_herds(ranch: RanchModel, label: str, keys: Collection[str]) -> None:
     move = ranch.create_move(label, None, ranch.now_s)._replace(release_label=label)
     for key in keys:
         _insert_move(ranch, key, move, "cancel")
-    ranch.timelines |= {each.timeline_key: () for each in ranch.collars.values() if each.herd_key in keys}
+    ranch.timelines |= {
+        collar.timeline_key: () for collar in ranch.collars.values() if collar.herd_key in keys
+    }

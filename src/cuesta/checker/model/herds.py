@@ -61,8 +61,8 @@ def _record_past_ends(ranch: RanchModel, resumed: RanchModel, collar: Collar) ->
         if delta := deltas.get(key):
             deltas = deltas | {key: Delta(delta.added, record_ends(delta.dropped))}
         drops = tuple(
-            each._replace(moves=record_ends(each.moves)) if each.timeline_key == key else each
-            for each in change.suspended_drops
+            drop._replace(moves=record_ends(drop.moves)) if drop.timeline_key == key else drop
+            for drop in change.suspended_drops
         )
         ranch.changes[label] = change._replace(deltas=deltas, suspended_drops=drops)
 
@@ -74,7 +74,7 @@ def _regroup_suspended_pens(ranch: RanchModel, former_herd_key: str, collar: Col
     new_labels = suspensions.list_active_releases(ranch, collar.herd_key)
     for label in set(new_labels).difference(old_labels):
         suspensions.take_suspended_moves(ranch, label, key)
-    for label in (each for each in old_labels if each not in new_labels):
+    for label in (old_label for old_label in old_labels if old_label not in new_labels):
         moves = suspensions.take_suspended_moves(ranch, label, key)
         if new_labels:
             suspensions.suspend_moves(ranch, new_labels[0], key, moves)

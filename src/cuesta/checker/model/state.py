@@ -186,7 +186,9 @@ class RanchModel:
     def get_end_time(self, collar: Collar, move: Move) -> float:
         if not move.ends_at_herd_move:
             return move.until_s
-        times_s = (each.time_s for each in self.timelines[collar.herd_key] if each.is_scheduled)
+        times_s = (
+            herd_move.time_s for herd_move in self.timelines[collar.herd_key] if herd_move.is_scheduled
+        )
         return next((time_s for time_s in times_s if time_s > max(move.time_s, collar.joined_s)), inf)
 
 

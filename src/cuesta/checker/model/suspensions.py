@@ -21,7 +21,11 @@ def list_active_releases(ranch: RanchModel, herd_key: str) -> list[str]:
 def list_suspending_releases(ranch: RanchModel, herd_key: str, key: str, moves: Timeline) -> list[str]:
     """Return the labels of the herd's active releases that have each suspended all of `moves`."""
     labels = list_active_releases(ranch, herd_key) if moves else []
-    return [each for each in labels if set(moves) <= set(_get_suspended_moves(ranch, each, key))]
+    return [
+        release_label
+        for release_label in labels
+        if set(moves) <= set(_get_suspended_moves(ranch, release_label, key))
+    ]
 
 
 def drop_suspended_moves(ranch: RanchModel, herd_key: str, key: str, select_moves: MoveSelector) -> None:
@@ -62,7 +66,9 @@ def restore_suspended_moves(ranch: RanchModel, change: Change) -> Change:
         elif label in labels:
             suspend_moves(ranch, label, key, moves)
         else:
-            suspended = (move for each in labels for move in _get_suspended_moves(ranch, each, key))
+            suspended = (
+                move for release_label in labels for move in _get_suspended_moves(ranch, release_label, key)
+            )
             missing = _subtract_moves(moves, [*suspended, *ranch.timelines[key]])
             suspend_moves(ranch, labels[0], key, missing)
     return change._replace(deltas=deltas)

@@ -66,7 +66,7 @@ def apply_operation(
             or (key, move.name) in before.delivered_moves
         }
     deltas |= ranch.suspended_deltas
-    changed_keys = {*deltas, *(each.timeline_key for each in ranch.suspended_drops)}
+    changed_keys = {*deltas, *(drop.timeline_key for drop in ranch.suspended_drops)}
     ranch.changes[operation.label] = Change(
         len(ranch.changes),
         author,

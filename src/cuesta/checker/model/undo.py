@@ -54,13 +54,13 @@ def _select_herd_change(ranch: RanchModel, herd_id: str) -> Change:
     """Return the herd's part of its latest change, if no undo or change of herds has followed that."""
     keys = {
         ranch.get_herd_key(herd_id),
-        *(ranch.collars[each].timeline_key for each in ranch.list_members(herd_id)),
+        *(ranch.collars[member].timeline_key for member in ranch.list_members(herd_id)),
     }
     for change in reversed(ranch.changes.values()):
         if change.is_undo or not change.is_undoable:
             break
         deltas = {key: delta for key, delta in change.deltas.items() if key in keys}
-        drops = tuple(each for each in change.suspended_drops if each.timeline_key in keys)
+        drops = tuple(drop for drop in change.suspended_drops if drop.timeline_key in keys)
         if deltas or drops:
             return change._replace(deltas=deltas, suspended_drops=drops)
     raise UnspecifiedError(f"an undo or a change of herds follows the latest change of herd {herd_id}")
@@ -195,8 +195,8 @@ def _revert_suspended_moves(ranch: RanchModel, change: Change) -> None:
             continue  # Another undo has made them pending again.
         resumed = copy_without_releases(ranch)
         moves = resumed.timelines[key]
-        drops = [each for each in change.suspended_drops if each.timeline_key == key]
-        former_moves = tuple(move for each in drops for move in each.moves)
+        drops = [drop for drop in change.suspended_drops if drop.timeline_key == key]
+        former_moves = tuple(move for drop in drops for move in drop.moves)
         if not revert_delta(resumed, key, Delta(delta.added, delta.dropped + former_moves)):
             continue
         if key == herd_key and set(moves).difference(resumed.timelines[key]) != set(delta.added):
@@ -206,7 +206,7 @@ def _revert_suspended_moves(ranch: RanchModel, change: Change) -> None:
             take_suspended_moves(ranch, label, key, set(delta.added).intersection)
             suspend_moves(ranch, label, key, tuple(move for move in restored if move not in former_moves))
         drops = [
-            each._replace(moves=tuple(move for move in each.moves if move in restored)) for each in drops
+            drop._replace(moves=tuple(move for move in drop.moves if move in restored)) for drop in drops
         ]
         restore_suspended_moves(ranch, change._replace(deltas={}, suspended_drops=tuple(drops)))
         if restored:

@@ -89,7 +89,7 @@ def list_fallback_logins(login: Login, ranch_id: str | None) -> list[Login]:
 
 def describe_other_ranches(login: Login) -> str | None:
     """Return how to select a saved ranch other than the default of ``login``, if there is one."""
-    ranch_ids = {ranch_id for each in load_logins() for ranch_id in (each.ranch_id, *each.other_ranch_ids)}
+    ranch_ids = {ranch_id for login in load_logins() for ranch_id in (login.ranch_id, *login.other_ranch_ids)}
     if not (other_ids := sorted(filter(None, ranch_ids - {login.ranch_id}))):
         return None
     return f"for {' or '.join(other_ids)}, pass --ranch or first run `cuesta login --ranch ID`"
@@ -99,9 +99,13 @@ def save_login(login: Login) -> None:
     """Only a new token replaces others. An invitation's is first saved without a key, and covers none."""
     others = load_logins()
     if any(other.token == login.token for other in others):
-        others = [each for each in others if (each.token, each.ranch_id) != (login.token, login.ranch_id)]
+        others = [
+            other_login
+            for other_login in others
+            if (other_login.token, other_login.ranch_id) != (login.token, login.ranch_id)
+        ]
     else:
-        others = [each for each in others if not each.is_covered_by(login)]
+        others = [other_login for other_login in others if not other_login.is_covered_by(login)]
     _write_logins([login, *others])
 
 

@@ -206,7 +206,11 @@ async def _try_sessions(sessions: Iterator[Session], function: Callable[[Session
             # Only a release is safe to send again with another key while its outcome is unknown.
             is_repeatable = isinstance(error, ApiError) or (is_release and error.attempt.is_api_problem)
             is_denied = is_repeatable and error.problem.status in _DENIAL_STATUSES
-            usable = (each for each in sessions if is_release or each.login.shares_person(session.login))
+            usable = (
+                other_session
+                for other_session in sessions
+                if is_release or other_session.login.shares_person(session.login)
+            )
             if not is_denied or (next_session := next(usable, None)) is None:
                 raise unknown_outcome or error from None
             name = next_session.login.person_name

@@ -46,7 +46,7 @@ class ImportFlow(Generic[ResultT]):
             typer.confirm("Save this?", abort=True)
             result = await self.upload_file(expected_changes=preview.digest)
             await print_warnings(
-                self.ranch, [each for each in result.warnings if each not in preview.warnings]
+                self.ranch, [warning for warning in result.warnings if warning not in preview.warnings]
             )
             print("Saved.")
         else:

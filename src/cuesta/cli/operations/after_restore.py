@@ -80,7 +80,7 @@ def restore_destinations(
     """Reinstate notification destinations that a restore has suspended, and list the remaining ones."""
 
     async def reinstate(database: Database) -> list[SuspendedDestination]:
-        all_ids = [each.qualified_id for each in await list_suspended_destinations(database)]
+        all_ids = [destination.qualified_id for destination in await list_suspended_destinations(database)]
         await reinstate_destinations(database, all_ids if reinstate_all else names or [])
         return await list_suspended_destinations(database)
 

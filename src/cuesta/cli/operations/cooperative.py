@@ -88,13 +88,13 @@ async def find_collars(
         raise CommandError(f"no ear tag or DevEUI contains {text!r}", EXIT_FAILURE)
     rows = (
         [
-            each.animal_id,
-            each.dev_eui,
-            each.ranch_id,
-            each.herd_id,
-            "former" if each.is_former else "retired" if each.is_retired else "active",
+            match.animal_id,
+            match.dev_eui,
+            match.ranch_id,
+            match.herd_id,
+            "former" if match.is_former else "retired" if match.is_retired else "active",
         ]
-        for each in matches.items
+        for match in matches.items
     )
     print_table(["Ear tag", "DevEUI", "Ranch", "Herd", "State"], rows)
     if matches.has_more:

@@ -142,7 +142,9 @@ async def end_hazard(session: Session, release_id: ReleaseId) -> None:
 async def _read_target(
     session: Session, area_path: Path | None, ranches: list[str] | None, herds: list[str] | None
 ) -> dict[str, Any]:
-    ranch_ids = [each.strip() for text in ranches or () for each in text.split(",") if each.strip()]
+    ranch_ids = [
+        ranch_id.strip() for text in ranches or () for ranch_id in text.split(",") if ranch_id.strip()
+    ]
     fields: dict[str, Any] = {"ranch_ids": ranch_ids, "herds": []}
     for text in herds or ():
         ranch_id, separator, herd_id = text.partition("/")
@@ -179,7 +181,7 @@ async def _report_release(
         _print_herds(release)
     await print_warnings(None, release.warnings)
     if release.failed_ranches:
-        lines = [f"ranch {each.ranch_id}: {each.message}" for each in release.failed_ranches]
+        lines = [f"ranch {ranch.ranch_id}: {ranch.message}" for ranch in release.failed_ranches]
         raise CommandError("\n".join(lines), EXIT_FAILURE)
     if waits and (count := _count_waiting_collars(release)):
         message = f"collars still fenced: {count}; list them with `cuesta emergency collars {release.id}`"
@@ -188,8 +190,8 @@ async def _report_release(
 
 def _print_herds(release: CooperativeRelease) -> None:
     rows: list[list[object]] = [
-        [each.ranch_id, each.herd_id, each.collar_count, each.fenced_count, each.reason, each.state]
-        for each in release.herds
+        [herd.ranch_id, herd.herd_id, herd.collar_count, herd.fenced_count, herd.reason, herd.state]
+        for herd in release.herds
     ]
     for herd in release.unlocated_herds:
         cause = "in the area" if herd.is_in_area else "position unknown"
@@ -199,7 +201,7 @@ def _print_herds(release: CooperativeRelease) -> None:
 
 
 def _count_waiting_collars(release: CooperativeRelease) -> int:
-    return sum(each.fenced_count or 0 for each in release.herds if each.state in ("pending", "released"))
+    return sum(herd.fenced_count or 0 for herd in release.herds if herd.state in ("pending", "released"))
 
 
 async def _wait_for_collars(

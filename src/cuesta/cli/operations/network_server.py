@@ -177,7 +177,9 @@ async def import_devices(
             # The device of a transferred collar can stay in the application of its former ranch.
             if not (transferred := set(error.problem.parameters.get("transferred_dev_euis", ()))):
                 raise
-            registrations[:] = [each for each in registrations if each.dev_eui not in transferred]
+            registrations[:] = [
+                registration for registration in registrations if registration.dev_eui not in transferred
+            ]
         else:
             warnings = result.warnings
             break

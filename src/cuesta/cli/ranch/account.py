@@ -51,7 +51,9 @@ async def log_in(session: Session) -> None:
     """
     identity = await session.client.get_identity()
     ranch_id = identity.ranch_id and (await (await session.select_ranch()).get_ranch()).id
-    other_ids = [each.ranch_id for each in identity.ranches if each.ranch_id and each.ranch_id != ranch_id]
+    other_ids = [
+        ranch.ranch_id for ranch in identity.ranches if ranch.ranch_id and ranch.ranch_id != ranch_id
+    ]
     await _save_session(
         session,
         session.login.token,

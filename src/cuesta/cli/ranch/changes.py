@@ -16,7 +16,7 @@ _CHANGE_COLUMNS: Columns[ChangeSet] = {
     "Saved": lambda change: change.created_at,
     "Author": lambda change: change.author,
     "Kind": lambda change: change.kind,
-    "Changed fences": lambda change: sum(len(each.dev_euis) for each in change.fences),
+    "Changed fences": lambda change: sum(len(fence.dev_euis) for fence in change.fences),
     "Added moves": lambda change: len(change.added_moves),
     "Dropped moves": lambda change: len(change.dropped_moves),
 }

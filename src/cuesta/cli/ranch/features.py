@@ -41,7 +41,11 @@ def _find_feature(features: Sequence[Feature], name: str) -> Feature | None:
 def _select_replaced_feature(features: Sequence[Feature], name: str) -> Feature | None:
     """An id can be a feature's former name, so it selects only among features that share a name."""
     feature = _find_feature(features, name)
-    if feature and feature.name != name and sum(each.name == feature.name for each in features) == 1:
+    if (
+        feature
+        and feature.name != name
+        and sum(other_feature.name == feature.name for other_feature in features) == 1
+    ):
         raise CommandError(
             f"{name!r} is the id of {feature.name!r}; give that name to replace it, or choose another name"
         )
@@ -49,11 +53,11 @@ def _select_replaced_feature(features: Sequence[Feature], name: str) -> Feature 
 
 
 async def get_feature_id(ranch: RanchClient, kind: FeatureKind, name: str) -> str:
-    features = [each async for each in ranch.list_features(kind)]
+    features = [feature async for feature in ranch.list_features(kind)]
     if feature := _find_feature(features, name):
         return feature.id
-    names = {each.name.casefold(): each.name for each in features}
-    closest = ", ".join(repr(names[each]) for each in get_close_matches(name.casefold(), names, cutoff=0))
+    names = {other_feature.name.casefold(): other_feature.name for other_feature in features}
+    closest = ", ".join(repr(names[match]) for match in get_close_matches(name.casefold(), names, cutoff=0))
     message = f"the ranch has no {kind.replace('_', ' ')} named {name!r}"
     raise CommandError(f"{message}; the closest names: {closest}" if closest else message)
 
@@ -77,7 +81,7 @@ def _create_app(kind: FeatureKind) -> typer.Typer:
         yes: YesOption = False,
     ) -> None:
         geometry = read_geometry(file)
-        features = [each async for each in (await session.select_ranch()).list_features(kind)]
+        features = [feature async for feature in (await session.select_ranch()).list_features(kind)]
         if existing := _select_replaced_feature(features, name):
             feature_id = existing.id
             request = FeatureRequest(
@@ -85,7 +89,7 @@ def _create_app(kind: FeatureKind) -> typer.Typer:
             )
         else:
             request = FeatureRequest(name=name, geometry=geometry)
-            feature_id = derive_feature_id(name, {each.id for each in features})
+            feature_id = derive_feature_id(name, {other_feature.id for other_feature in features})
         await run_change(
             session,
             lambda operations: operations.put_feature(kind, feature_id, request),

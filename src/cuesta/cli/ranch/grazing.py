@@ -104,7 +104,9 @@ async def _find_paddock_id(
     if name is None:
         return None
     items = (await land.get_grazing_summary(*period)).items
-    paddock_ids = [each.paddock_id for each in items if name in (each.paddock_id, each.paddock_name)]
+    paddock_ids = [
+        paddock.paddock_id for paddock in items if name in (paddock.paddock_id, paddock.paddock_name)
+    ]
     if not paddock_ids:
         raise CommandError(f"no paddock {name!r} is on the map, or was grazed in this period")
     if len(paddock_ids) > 1 and name not in paddock_ids:
@@ -120,5 +122,5 @@ def _write_csv(session: Session, path: Path, content: bytes) -> None:
 def _warn_of_missing_history(result: GrazingRecords | GrazingSummary) -> None:
     if result.known_since:
         print_warning(f"the history before {result.known_since:%Y-%m-%d} was pruned")
-    if any(each.is_uncertain for each in result.items):
+    if any(record.is_uncertain for record in result.items):
         print_warning("a restore has lost the moves of a part of this period")

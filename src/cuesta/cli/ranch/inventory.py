@@ -43,11 +43,12 @@ async def show_summary(session: Session, is_fleet: FleetOption = False) -> None:
         print_json(summary)
         return
     print(f"{format_count(summary.collar_count, 'collar')}, {summary.replacement_count} to replace soon.\n")
-    protocols = ((each.protocol or "not heard", each.collar_count) for each in summary.protocols)
+    protocols = ((protocol.protocol or "not heard", protocol.collar_count) for protocol in summary.protocols)
     print_table(["Protocol", "Collars"], protocols)
     print()
     versions = (
-        (each.firmware_version or "not reported", each.collar_count) for each in summary.firmware_versions
+        (version.firmware_version or "not reported", version.collar_count)
+        for version in summary.firmware_versions
     )
     print_table(["Firmware", "Collars"], versions)
 

@@ -123,7 +123,9 @@ async def send_test_message(
             message = f"the message to {destination_id} is still queued after {TEST_TIMEOUT_S:g} s"
             raise CommandError(message, EXIT_FAILURE)
         await asyncio.sleep(_POLL_INTERVAL_S)
-        latest = {each.id: each async for each in notifications.list_destinations()}.get(destination_id)
+        latest = {destination.id: destination async for destination in notifications.list_destinations()}.get(
+            destination_id
+        )
     if latest is None or latest.is_test_pending:
         reason = _describe_failures(latest) if latest else "it was removed"
         raise CommandError(f"{destination_id} did not accept the message: {reason}", EXIT_FAILURE)
@@ -172,5 +174,5 @@ def _describe_state(destination: Destination) -> str:
 
 
 def _describe_failures(destination: Destination) -> str:
-    failures = (each for each in destination.recipients if each.last_error)
-    return "; ".join(f"{each.label}: {each.last_error}".removeprefix(": ") for each in failures)
+    failures = (recipient for recipient in destination.recipients if recipient.last_error)
+    return "; ".join(f"{failure.label}: {failure.last_error}".removeprefix(": ") for failure in failures)

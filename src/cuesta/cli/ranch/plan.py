@@ -38,7 +38,7 @@ async def show_plan(session: Session, herd: str) -> None:
     await print_warnings(ranch, plan.warnings)
     entries = [
         ("now", plan.current_edit),
-        *((format_value(each.activate_at, time_zone), each) for each in plan.moves),
+        *((format_value(move.activate_at, time_zone), move) for move in plan.moves),
     ]
     print_table(
         ["From", "Paddock", "Kind", "Edit", "Progress", "Warnings"],
@@ -142,7 +142,9 @@ def _build_request(plan: Plan, moves: list[PlanMove]) -> PlanRequest:
 
 
 def _follow_paddock(move: Edit) -> PlanMove:
-    paddock_ids = (each.parameters["paddock_id"] for each in move.warnings if each.code == "paddock_changed")
+    paddock_ids = (
+        warning.parameters["paddock_id"] for warning in move.warnings if warning.code == "paddock_changed"
+    )
     return PlanMove(
         id=move.id,
         paddock_id=next(paddock_ids, None),

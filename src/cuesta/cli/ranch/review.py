@@ -55,7 +55,9 @@ class Review:
                 accepted_warnings = preview.warnings
         result = await operate(ranch.select_dry_run() if self.is_dry_run else ranch.expect_changes(digest))
         if not session.as_json:
-            await print_warnings(ranch, [each for each in result.warnings if each not in accepted_warnings])
+            await print_warnings(
+                ranch, [warning for warning in result.warnings if warning not in accepted_warnings]
+            )
         return result
 
 

@@ -88,7 +88,7 @@ async def report_rollout(session: Session, ranch: RanchClient, edit: SavedEdit, 
         _print_state(session, edit)
         return
     deadline = None if options.timeout_s is None else asyncio.get_running_loop().time() + options.timeout_s
-    results = [await _wait_for_rollout(ranch, each.id, deadline) for each in edits]
+    results = [await _wait_for_rollout(ranch, saved_edit.id, deadline) for saved_edit in edits]
     for result in results[:1] if session.as_json else results:
         _print_state(session, result)
     if options.proof_path is not None:

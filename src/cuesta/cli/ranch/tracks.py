@@ -33,11 +33,11 @@ async def show_track(
         print_json(track)
         return
     time_zone = await get_time_zone(ranch)
-    names: dict[int | None, str] = {each.version: each.paddock_name or "unnamed" for each in track.fences}
+    names: dict[int | None, str] = {fence.version: fence.paddock_name or "unnamed" for fence in track.fences}
     rows: list[tuple[datetime, object, object, object, object]] = [
-        (each.time, f"{latitude:.5f}", f"{longitude:.5f}", each.dev_eui, names.get(each.fence_version))
-        for each in track.items
-        for longitude, latitude in [(each.position.longitude, each.position.latitude)]
+        (point.time, f"{latitude:.5f}", f"{longitude:.5f}", point.dev_eui, names.get(point.fence_version))
+        for point in track.items
+        for longitude, latitude in [(point.position.longitude, point.position.latitude)]
     ]
     rows += [
         (gap.started_at, None, None, None, f"no position until {format_value(gap.ended_at, time_zone)}")

@@ -70,7 +70,10 @@ async def list_animals(
     if session.as_json:
         print_json(record.animals)
         return
-    rows = ((each.animal_id, each.dev_eui, each.herd_id, *_format_counts(each)) for each in record.animals)
+    rows = (
+        (animal.animal_id, animal.dev_eui, animal.herd_id, *_format_counts(animal))
+        for animal in record.animals
+    )
     print_table(["Ear tag", "DevEUI", "Herd", *_COUNT_HEADERS], rows)
     if record.has_more_animals:
         print("There are more animals: raise --limit, or use `cuesta welfare export`.")

@@ -237,7 +237,8 @@ def _print_report(report: Report) -> None:
     }
     if report.scenario.networks:
         latencies |= {
-            f"{each.network_id} ({each.dialect}, {each.region})": each.latency_s for each in report.networks
+            f"{network.network_id} ({network.dialect}, {network.region})": network.latency_s
+            for network in report.networks
         }
     stdout.print()
     print_table(

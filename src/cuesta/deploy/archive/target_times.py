@@ -98,7 +98,7 @@ def _list_nearest_commits(
     with suppress(ClusterError, OSError):
         for segment_count in (1, MAX_IDLE_SEGMENT_COUNT):
             commits = _list_commits(bucket, dict(sorted(segments[:segment_count])))
-            if commits := [each for each in commits if start_lsn <= parse_lsn(each.lsn) < end_lsn]:
+            if commits := [commit for commit in commits if start_lsn <= parse_lsn(commit.lsn) < end_lsn]:
                 return commits
     return []
 

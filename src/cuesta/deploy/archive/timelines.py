@@ -39,7 +39,8 @@ def find_current_timeline(bucket: Bucket) -> int:
     if not (uploads := list_uploads(bucket)):
         return 1
     last_timelines = {
-        each // TIMELINE_RANGE_SIZE: each for each in sorted(timeline for _, timeline in uploads)
+        uploaded_timeline // TIMELINE_RANGE_SIZE: uploaded_timeline
+        for uploaded_timeline in sorted(timeline for _, timeline in uploads)
     }
     recent_timelines = (
         last_timelines[timeline // TIMELINE_RANGE_SIZE]
@@ -49,7 +50,9 @@ def find_current_timeline(bucket: Bucket) -> int:
     timelines = [timeline for timeline, _ in groupby(recent_timelines)]
     candidates = set(timelines)
     if len(last_timelines) > 1 and len(timelines) <= len(candidates) + 1:  # No two were uploading in turn.
-        candidates = {last_timelines[each] for each in _list_latest_ranges(bucket)} or candidates
+        candidates = {
+            last_timelines[range_index] for range_index in _list_latest_ranges(bucket)
+        } or candidates
     if len(candidates) > 1:
         raise ClusterError(
             f"the databases on timelines {' and '.join(map(str, sorted(candidates)))} can each be the last "
@@ -91,10 +94,10 @@ def _list_last_uploaded_ranges(segments: list[tuple[str, datetime]]) -> list[int
     }
     # If even its first segment follows a higher range, the whole range was copied.
     return [
-        each
-        for each in times
-        if each == latest
-        or (each > latest and not first_times[latest] <= times[each] < times[latest] - MAX_COPY_REORDERING)
+        time
+        for time in times
+        if time == latest
+        or (time > latest and not first_times[latest] <= times[time] < times[latest] - MAX_COPY_REORDERING)
     ]
 
 
@@ -107,7 +110,11 @@ def prepare_histories(bucket: Bucket, backup: BaseBackup, timeline: int | None, 
     spool_directory.mkdir()
     for ancestor in ends:
         download_wal_file(bucket, f"{ancestor:08X}.history", spool_directory)
-    range_count = max([*ends, *(each for _, each in list_uploads(bucket))]) // TIMELINE_RANGE_SIZE + 1
+    range_count = (
+        max([*ends, *(uploaded_timeline for _, uploaded_timeline in list_uploads(bucket))])
+        // TIMELINE_RANGE_SIZE
+        + 1
+    )
     for skipped in range(max(ends) + 1, range_count * TIMELINE_RANGE_SIZE):
         (spool_directory / f"{skipped:08X}.history").touch()
     # A bucket that was added after the last failover has no history of the current timeline.
@@ -118,14 +125,14 @@ def list_usable_backups(bucket: Bucket, timeline: int | None = None) -> list[Bas
     """Return the backups from which a recovery reaches `timeline`, by default the current, oldest first."""
     backups = sorted(list_base_backups(bucket), key=lambda each: each.first_segment)  # A clock can be wrong.
     ends = _read_timeline_ends(bucket, backups, timeline)
-    backups = [each for each in backups if _is_replayed(each.first_segment, ends)]
+    backups = [backup for backup in backups if _is_replayed(backup.first_segment, ends)]
     # Only the last backup of a timeline can have been running where the next one forks.
-    last_backups = {each.timeline: each for each in backups if ends[each.timeline] < inf}
+    last_backups = {backup.timeline: backup for backup in backups if ends[backup.timeline] < inf}
     return [
-        each
-        for each in backups
-        if each not in last_backups.values()
-        or _is_replayed(find_last_segment(bucket, each.first_segment), ends)
+        backup
+        for backup in backups
+        if backup not in last_backups.values()
+        or _is_replayed(find_last_segment(bucket, backup.first_segment), ends)
     ]
 
 
@@ -149,7 +156,9 @@ def find_missing_file(bucket: Bucket, backup: BaseBackup, timeline: int | None =
     first_number = get_segment_number(backup.first_segment)
     for number in range(first_number, max(numbers, default=first_number) + 1):
         if number not in numbers:
-            return format_segment_name(min(each for each, end in ends.items() if number < end), number)
+            return format_segment_name(
+                min(ancestor for ancestor, end in ends.items() if number < end), number
+            )
     if timeline is None and (current_timeline := find_current_timeline(bucket)) > max(ends):
         return f"{current_timeline:08X}.history"
     return None

@@ -225,7 +225,7 @@ def _restart_if_changed(name: str, account: str, report: Callable[[str], None]) 
     content = b"\0".join([*programs, *map(Path.read_bytes, paths)])
     reloaded_lines = TOKEN_LINE_PATTERN if name == "ingress" else HOST_LINE_PATTERN
     digest, restart_digest = (
-        hashlib.sha256(each).hexdigest() for each in (content, reloaded_lines.sub(b"", content))
+        hashlib.sha256(data).hexdigest() for data in (content, reloaded_lines.sub(b"", content))
     )
     digest_path = DIGEST_DIRECTORY / name
     applied_digests = digest_path.read_text().split() if digest_path.exists() else []

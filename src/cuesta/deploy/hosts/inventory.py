@@ -103,7 +103,9 @@ def _resolve_host(host: Host) -> Host:
     if host.address:
         return host
     try:
-        addresses = {str(each[4][0]) for each in socket.getaddrinfo(host.name, None, socket.AF_INET)}
+        addresses = {
+            str(address_info[4][0]) for address_info in socket.getaddrinfo(host.name, None, socket.AF_INET)
+        }
     except (OSError, UnicodeError) as error:
         raise ClusterError(f"host {host.name} cannot be resolved ({error}); give its address") from None
     if len(addresses) > 1:

@@ -123,7 +123,7 @@ def remove_added_host(host: str, output_directory: Path) -> None:
             f"only a host without a database can be removed ({' '.join(added_hosts) or 'there is none'}), "
             f"not {host}"
         )
-    write_state(output_directory / HOSTS_FILE, [each for each in hosts if each != host])
+    write_state(output_directory / HOSTS_FILE, [other_host for other_host in hosts if other_host != host])
     shutil.rmtree(output_directory / host, ignore_errors=True)
 
 

@@ -29,7 +29,7 @@ def advance_rotation(output_directory: Path, secret: RotatableSecret) -> str:
     value = getattr(current, name)
     alternate = alternates.pop(name, None)
     settings, variable = read_environment(output_directory / SETTINGS_FILE), f"CUESTA_{name.upper()}"
-    if overrides := [each for each in (variable, f"{variable}_ALTERNATE") if each in settings]:
+    if overrides := [name for name in (variable, f"{variable}_ALTERNATE") if name in settings]:
         # The hosts use this value, so it must stay valid when the operator deletes the line.
         write_state(
             path, replace(current, alternate_tokens=alternates, **{name: settings.get(variable, value)})

@@ -183,7 +183,7 @@ class Deployment:
             api=self._get_endpoint(index, "patroni"),
             postgres=self._get_endpoint(index, "postgres"),
             etcd_addresses=self._list_addresses("etcd_client"),
-            client_hosts=[each.address for each in self.inventory.hosts if each.database or each.nodes],
+            client_hosts=[host.address for host in self.inventory.hosts if host.database or host.nodes],
             parameters=POSTGRESQL_PARAMETERS | {"max_connections": str(self.inventory.max_connections)},
             secrets=self.secrets,
             local_parameters=TLS_PARAMETERS | (build_archive_parameters(archive) if archive else {}),

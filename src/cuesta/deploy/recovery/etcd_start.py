@@ -92,7 +92,7 @@ async def _attempt_start(client: Client, config: EtcdStartConfig, exchange: Posi
     running_members = [config.members[name] for name, position in positions.items() if position == RUNNING]
     has_log = exchange.position > JOINING
     longer_log_count = sum(
-        (exchange.position, config.name) < (each, name) for name, each in positions.items()
+        (exchange.position, config.name) < (peer_position, name) for name, peer_position in positions.items()
     )
     if unreachable_names := config.other_members.keys() - positions.keys():
         if exchange.is_disk_confirmed and has_log:

@@ -72,7 +72,9 @@ def clean_xml_text(text: str) -> str:
 
 
 def _add_coordinates(parent: Element, positions: Iterable[Sequence[float]]) -> None:
-    tuples = (",".join(np.format_float_positional(value, trim="-") for value in each) for each in positions)
+    tuples = (
+        ",".join(np.format_float_positional(value, trim="-") for value in position) for position in positions
+    )
     SubElement(parent, "coordinates").text = " ".join(tuples)
 
 

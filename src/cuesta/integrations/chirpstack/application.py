@@ -88,7 +88,9 @@ class ChirpStackApplication:
 
     async def check_airtime_records(self) -> list[Finding]:
         response = await self._send_request(self._applications.Get, api.GetApplicationRequest(id=self._id))
-        dev_euis = [each.dev_eui for each in await self._fetch_devices() if each.HasField("last_seen_at")]
+        dev_euis = [
+            device.dev_eui for device in await self._fetch_devices() if device.HasField("last_seen_at")
+        ]
         return await check_records(self._server, response.application.tenant_id, dev_euis)
 
     async def _fetch_integration(self) -> Any | None:

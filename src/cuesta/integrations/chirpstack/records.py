@@ -65,14 +65,14 @@ async def follow_gateway_log(server: ChirpStackApi, gateway_id: str) -> AsyncGen
             first_timestamp = max(min(first_timestamp, timestamp), timestamp - 2 * HOUR_S)
             downlinks += _list_downlinks([entry], gateway_id)
             if (age_s := lag.record_entry(timestamp, now)) is not None:
-                downlinks = [each for each in downlinks if each.timestamp >= first_timestamp]
+                downlinks = [downlink for downlink in downlinks if downlink.timestamp >= first_timestamp]
                 yield GatewayLog(
                     first_timestamp, timestamp, downlinks.copy(), max(age_s - POLL_INTERVAL_S, 0.0)
                 )
 
 
 def _list_downlinks(entries: Iterable[Any], gateway_id: str) -> list[LoggedDownlink]:
-    log = _parse_entries((each for each in entries if not each.description.endswith("DataUp")), gateway_id)
+    log = _parse_entries((entry for entry in entries if not entry.description.endswith("DataUp")), gateway_id)
     return log.join_accepts + log.answers
 
 

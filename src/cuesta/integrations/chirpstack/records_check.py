@@ -59,12 +59,14 @@ async def check_records(server: ChirpStackApi, tenant_id: str, dev_euis: Sequenc
     counts = await _fetch_each(count_uplinks, gateway_ids)
     owner_ids = await _fetch_each(lambda each: records.fetch_exclusive_tenant_id(server, each), gateway_ids)
     results = []
-    if missing_ids := [each for each in gateway_ids if not counts.get(each)]:
+    if missing_ids := [gateway_id for gateway_id in gateway_ids if not counts.get(gateway_id)]:
         value = f"missing, late or unreadable for {_name_gateways(missing_ids)}"
         results.append(Finding("Gateway statistics", "change", value, _STATISTICS_ADVICE))
     else:
         results.append(Finding("Gateway statistics", "ok", f"readable for {_name_gateways(gateway_ids)}"))
-    if skipped_ids := [each for each in gateway_ids if owner_ids.get(each) not in (None, tenant_id)]:
+    if skipped_ids := [
+        gateway_id for gateway_id in gateway_ids if owner_ids.get(gateway_id) not in (None, tenant_id)
+    ]:
         results.append(Finding("Private gateways", "change", _name_gateways(skipped_ids), _PRIVACY_ADVICE))
     if counts:
         busiest_id = max(counts, key=counts.__getitem__)
@@ -91,7 +93,7 @@ async def _fetch_heard_timestamps(server: ChirpStackApi, dev_euis: Sequence[str]
     logs = await _fetch_each(lambda each: records.read_device_entries(server, each), dev_euis)
     return {
         reception["gatewayId"]: records.get_timestamp(entry)
-        for entry in sorted((each for log in logs.values() for each in log), key=records.get_timestamp)
+        for entry in sorted((entry for log in logs.values() for entry in log), key=records.get_timestamp)
         for reception in msgspec.json.decode(entry.body).get("rx_info", ())
     }
 

@@ -119,7 +119,7 @@ class TtsApplication:
     async def _fetch_devices(self) -> list[dict[str, Any]]:
         """A device without a DevEUI, such as that of a group, is no collar."""
         path = f"applications/{self._id}/devices?field_mask=attributes&order=device_id"
-        return [each for each in await self._fetch_pages(path, "end_devices") if "dev_eui" in each["ids"]]
+        return [page for page in await self._fetch_pages(path, "end_devices") if "dev_eui" in page["ids"]]
 
     async def _fetch_pages(self, path: str, field_name: str) -> list[dict[str, Any]]:
         entries = []
@@ -154,7 +154,7 @@ class TtsApplication:
             gateways = await self._fetch_pages(
                 "gateways?field_mask=enforce_duty_cycle&order=gateway_id", "gateways"
             )
-        ids = [each["ids"]["gateway_id"] for each in gateways if not each.get("enforce_duty_cycle")]
+        ids = [gateway["ids"]["gateway_id"] for gateway in gateways if not gateway.get("enforce_duty_cycle")]
         if gateways and not ids:
             return Finding("Duty cycle", "ok", f"enforced on {len(gateways)} gateways")
         # The server also omits the field if the key may not read it.
@@ -232,6 +232,6 @@ def _find_webhook_defect(webhook: dict[str, Any]) -> str | None:
     paths = (webhook.get("field_mask") or {}).get("paths") or ["up"]
     prefixes = tuple(f"{path}." for path in paths)
     missing = (
-        each for each in FIELD_MASK_PATHS if each.startswith("up.") and not f"{each}.".startswith(prefixes)
+        path for path in FIELD_MASK_PATHS if path.startswith("up.") and not f"{path}.".startswith(prefixes)
     )
     return next((f"its filter omits {path}" for path in missing), None)

@@ -28,7 +28,9 @@ class ContactBacklog:
 
     def list_successors(self, contacts: list[Contact]) -> list[Contact]:
         """Return the next contact of each collar in `contacts` that has one."""
-        return [self._contacts[each.dev_eui][0] for each in contacts if each.dev_eui in self._contacts]
+        return [
+            self._contacts[contact.dev_eui][0] for contact in contacts if contact.dev_eui in self._contacts
+        ]
 
     def take_contact(self, dev_eui: str) -> Contact | None:
         if (contacts := self._contacts.get(dev_eui)) is None:

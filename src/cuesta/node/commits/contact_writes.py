@@ -75,7 +75,9 @@ class ContactWrites:
         self._deferred_count = max(
             (1 - fraction) * routine_count - backlog_batch_count * CONTACT_BATCH_SIZE, 0
         )
-        if watermarks := [each for each in watermarks if each.ranch_id not in locked_ranch_ids]:
+        if watermarks := [
+            watermark for watermark in watermarks if watermark.ranch_id not in locked_ranch_ids
+        ]:
             self._epoch = await advance_watermarks(self._database, watermarks, taken_at, self._epoch)
             self._watermarks_due_at = started_at + _WATERMARK_INTERVAL_S
 
@@ -97,7 +99,7 @@ class ContactWrites:
         """Skip the ranches in `locked_ranch_ids`, and add those that have a lock timeout."""
         contacts = self._ranches.unwritten_contacts
         while len(contacts) >= min_batch_size:
-            writable = (each for each in contacts.values() if each.ranch_id not in locked_ranch_ids)
+            writable = (contact for contact in contacts.values() if contact.ranch_id not in locked_ranch_ids)
             if len(batch := list(islice(writable, CONTACT_BATCH_SIZE))) < min_batch_size:
                 return
             await self._write_batch(batch, locked_ranch_ids)
@@ -112,7 +114,9 @@ class ContactWrites:
                 locked_ranch_ids.update(ranch_ids)
                 return
             for half in (set(ranch_ids[::2]), set(ranch_ids[1::2])):
-                await self._write_batch([each for each in batch if each.ranch_id in half], locked_ranch_ids)
+                await self._write_batch(
+                    [contact for contact in batch if contact.ranch_id in half], locked_ranch_ids
+                )
 
     async def _commit_batch(self, batch: list[Contact]) -> None:
         await write_contacts(self._database, batch, BATCH_LOCK_TIMEOUT_S)
@@ -120,6 +124,8 @@ class ContactWrites:
             successors = self._ranches.contact_backlog.list_successors(batch)
             await record_overtaken_contacts(self._database, [*batch, *successors])
         contacts = self._ranches.unwritten_contacts
-        written = [contacts.pop(each.dev_eui) for each in batch if contacts.get(each.dev_eui) is each]
+        written = [
+            contacts.pop(contact.dev_eui) for contact in batch if contacts.get(contact.dev_eui) is contact
+        ]
         self._ranches.record_contact_writes(written)
         self._first_contacts.record_saved_contacts(written)

@@ -74,10 +74,10 @@ class CounterReads:
     async def read_overdue_devices(self) -> None:
         """Charge the answers to uplinks whose webhooks have reached no node."""
         owners = [
-            (each.ranch_id, server.other_downlinks)
-            for each in self._ranches.list_all()
-            if each.is_active
-            for server in each.reconciler.servers
+            (ranch.ranch_id, server.other_downlinks)
+            for ranch in self._ranches.list_all()
+            if ranch.is_active
+            for server in ranch.reconciler.servers
         ]
         await asyncio.gather(
             *(

@@ -43,7 +43,7 @@ class FollowedLogs:
     async def update_streams(self) -> None:
         self._accounts = {}
         # The accounts of an inactive ranch are in use only for moments, and this node sends it nothing.
-        for ranch_id in [each.ranch_id for each in self._ranches.list_all() if each.is_active]:
+        for ranch_id in [ranch.ranch_id for ranch in self._ranches.list_all() if ranch.is_active]:
             for account in self._ranches.gateways[ranch_id].account_use_times:
                 if self._needs_stream(account, ranch_id):
                     self._accounts.setdefault(account.gateway_id, {})[account] = ranch_id

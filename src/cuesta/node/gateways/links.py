@@ -87,7 +87,9 @@ class GatewayLinks:
 
     async def _remove_old_gateways(self) -> None:
         ranches = self._ranches.gateways
-        for ranch_id in [key for key, each in ranches.items() if len(each) > links.MAX_LINKS_PER_RANCH]:
+        for ranch_id in [
+            key for key, ranch_links in ranches.items() if len(ranch_links) > links.MAX_LINKS_PER_RANCH
+        ]:
             await links.delete_excess_links(self._database, ranch_id)
             remove_old_links(ranches[ranch_id], self._clock.get_time(ranch_id))
         if ranches and time.monotonic() > self._next_expiry_at:

@@ -53,7 +53,9 @@ async def measure_airtime(
         slots = asyncio.Semaphore(_MAX_CONCURRENT_GATEWAY_COUNT)
         busy_network_ids.add(network_id)
         try:
-            await asyncio.gather(*(measure_gateway(each, slots) for each in gateway_ids[network_id]))
+            await asyncio.gather(
+                *(measure_gateway(gateway_id, slots) for gateway_id in gateway_ids[network_id])
+            )
         finally:
             busy_network_ids.discard(network_id)
 
@@ -72,7 +74,7 @@ async def measure_airtime(
         if not (hours and hours[-1].uplink_count):
             hours = []  # The gateway has just heard a collar, so it reports no statistics.
         # The log can show more than a release takes from the statistics, so neither applies before the other.
-        if any(each.needs_measurement("log", now) for each in accounts):
+        if any(account.needs_measurement("log", now) for account in accounts):
             async with slots:
                 log = await server.fetch_gateway_log(ranch_id, gateway_id)
             for account in accounts:

@@ -113,11 +113,13 @@ def list_handovers(
     """List the ranches of `placement` whose acting owner differs in `cells`."""
     planned = Placement(cells=cells)
     changes = (
-        Handover(key, cell.cell_id, *(each.find_owner(key, live_addresses) for each in (placement, planned)))
+        Handover(
+            key, cell.cell_id, *(table.find_owner(key, live_addresses) for table in (placement, planned))
+        )
         for key, cell in cells.items()
         if placement.cells.get(key, cell) != cell
     )
-    return [each for each in changes if each.source != each.target]
+    return [change for change in changes if change.source != change.target]
 
 
 def defer_handovers(

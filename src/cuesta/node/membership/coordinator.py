@@ -175,16 +175,16 @@ class Coordinator:
         """Return the cells with a ranch whose next owner has not confirmed its copy."""
 
         async def load_copies(target: str) -> list[str]:
-            ranch_ids = [each.ranch_id for each in handovers if each.target == target]
+            ranch_ids = [handover.ranch_id for handover in handovers if handover.target == target]
             if target == self._ownership.own_address:
                 return await self._ranches.load_copies(ranch_ids)
             with suppress(CallError):
                 return await self._peers.call(target, COPY_PROCEDURE, ranch_ids, list[str], LOOKUP_TIMEOUT_S)
             return []
 
-        replies = await asyncio.gather(*map(load_copies, {each.target for each in handovers}))
+        replies = await asyncio.gather(*map(load_copies, {handover.target for handover in handovers}))
         loaded_ids = set(chain.from_iterable(replies))
-        return {each.cell_id for each in handovers if each.ranch_id not in loaded_ids}
+        return {handover.cell_id for handover in handovers if handover.ranch_id not in loaded_ids}
 
     def _select_moves(
         self, cells: dict[str, CellPlacement], capacities: Capacities, now: float

@@ -56,8 +56,8 @@ class Dependencies:
         since = time.monotonic() - _SUCCESS_LIFETIME_S
         return [
             name
-            for name, each in self._dependencies.items()
-            if each.succeeded_at > max(since, each.failed_at)
+            for name, dependency in self._dependencies.items()
+            if dependency.succeeded_at > max(since, dependency.failed_at)
         ]
 
     def is_unreachable(self, name: str) -> bool:
@@ -74,9 +74,9 @@ class Dependencies:
         """Return whether the round trip is too long for this node's work, and far longer than a peer's."""
         return any(
             self.database_round_trip_s
-            > max(_MAX_ROUND_TRIP_S, _MAX_ROUND_TRIP_RATIO * each.database_round_trip_s)
-            for each in self._list_serving_peers()
-            if DATABASE in each.reachable_dependencies
+            > max(_MAX_ROUND_TRIP_S, _MAX_ROUND_TRIP_RATIO * peer.database_round_trip_s)
+            for peer in self._list_serving_peers()
+            if DATABASE in peer.reachable_dependencies
         )
 
     def _is_reachable_only_by_peer(self, name: str) -> bool:
@@ -125,5 +125,5 @@ async def _probe_dependency(dependency: _Dependency, probe: Probe) -> None:
 
 def _have_recovered(*dependencies: _Dependency) -> bool:
     """Return whether probes have shown all of `dependencies` working together for `SETTLING_TIME_S`."""
-    since = max(each.working_since for each in dependencies)
-    return min(each.succeeded_at for each in dependencies) > since + SETTLING_TIME_S
+    since = max(dependency.working_since for dependency in dependencies)
+    return min(dependency.succeeded_at for dependency in dependencies) > since + SETTLING_TIME_S

@@ -76,7 +76,7 @@ class NetworkTable:
     def set_records(self, revision: int, records: list[NetworkRecord]) -> None:
         previous = self.by_id
         # Settings are cached and compared by identity, and new ones reload the network's ranches.
-        settings = {astuple(each.delivery): each.delivery for each in previous.values()}
+        settings = {astuple(network.delivery): network.delivery for network in previous.values()}
         self.by_id = networks = {
             network_id: replace(
                 network, delivery=settings.setdefault(astuple(network.delivery), network.delivery)
@@ -86,9 +86,12 @@ class NetworkTable:
         sources = {digest: network for network in networks.values() for digest in network.token_digests}
         self._by_source = sources | {"": networks[DEFAULT_NETWORK_ID]}
         self.source_list = SourceList.from_digests(
-            revision, ((digest, Dialect(each.delivery.network_server)) for digest, each in sources.items())
+            revision,
+            ((digest, Dialect(network.delivery.network_server)) for digest, network in sources.items()),
         )
-        self.shared_gateway_ids = {key for each in networks.values() for key in each.shared_gateways.values()}
+        self.shared_gateway_ids = {
+            key for network in networks.values() for key in network.shared_gateways.values()
+        }
         self._qualify_gateway_id.cache_clear()
         changed_ids = {key for key in previous.keys() | networks if previous.get(key) != networks.get(key)}
         for listener in self.listeners:

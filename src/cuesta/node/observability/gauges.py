@@ -68,7 +68,9 @@ class StateCollector(Collector):
             pending.add_metric([ranch.ranch_id], ranch.reconciler.pending_count)
         yield pending
         links = [
-            (each.ranch_id, link) for each in owned for link in self.ranches.gateways[each.ranch_id].values()
+            (ranch.ranch_id, link)
+            for ranch in owned
+            for link in self.ranches.gateways[ranch.ranch_id].values()
         ]
         for start in range(0, len(links), _GATEWAYS_PER_PART):
             yield from self._collect_gateways(links[start : start + _GATEWAYS_PER_PART])

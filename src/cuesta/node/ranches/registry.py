@@ -207,7 +207,9 @@ class Ranches:
     async def load_copies(self, ranch_ids: list[str]) -> list[str]:
         """Return those that this node holds and could serve at once. The loads of the others continue."""
         ranches = [self._get_or_add(key) for key in ranch_ids if self._ownership.is_held(key)]
-        if loads := [each.load_task or self.start_load(each) for each in ranches if each.revision is None]:
+        if loads := [
+            ranch.load_task or self.start_load(ranch) for ranch in ranches if ranch.revision is None
+        ]:
             await asyncio.wait(loads, timeout=LOOKUP_TIMEOUT_S / 2)
         return [ranch.ranch_id for ranch in ranches if ranch.revision is not None]
 
@@ -246,7 +248,7 @@ class Ranches:
         """
         if ranch.revision is None or ranch.load_task or not ranch.needs_complete_load:
             return False
-        queued_count = sum(each.needs_complete_load for each in self._loading_ranches)
+        queued_count = sum(loading_ranch.needs_complete_load for loading_ranch in self._loading_ranches)
         delay_s = queued_count // self._load_slots.shared_count * self._mean_load_time_s
         return delay_s > CATCH_UP_TIMEOUT_S and self._ownership.is_held(ranch.ranch_id)
 
@@ -403,7 +405,7 @@ class Ranches:
     def _handle_network_changes(self, network_ids: set[str]) -> None:
         networks = self.networks.by_id
         self.gateway_table.update_settings(
-            any(each.delivery.must_enforce_duty_cycle for each in networks.values())
+            any(network.delivery.must_enforce_duty_cycle for network in networks.values())
         )
         for ranch in self._ranches.values():
             for network in filter(None, (ranch.network, ranch.previous_network)):
@@ -508,7 +510,9 @@ class Ranches:
             return
         if not self.networks.by_id.keys() >= set(filter(None, network_ids)):
             await self.networks.poll_store(self._database)
-        records = {each.dev_eui: each async for batch in iterate_batches(changes.collars) for each in batch}
+        records = {
+            collar.dev_eui: collar async for batch in iterate_batches(changes.collars) for collar in batch
+        }
         self._store_changes(ranch, changes, records)
         await self._apply_first_contacts(ranch, changes.first_contacts)
         await self._apply_all_records(ranch)

@@ -271,7 +271,7 @@ class WorkerPool:
             )
             is_urgent, receive = await detect_urgency(scope, receive)
             scope["is_urgent"] = is_urgent
-            running_count = sum(each.request_counts.total() for each in self._interactive_workers)
+            running_count = sum(worker.request_counts.total() for worker in self._interactive_workers)
             async with self._node.api_admission.admit_request(ranch_id, scope, is_urgent, running_count):
                 with (
                     self._urgent_slots.try_acquire(ranch_id, scope)

@@ -22,7 +22,7 @@ async def detect_urgency(scope: Scope, receive: Receive) -> tuple[bool, Receive]
     if scope["method"] != "POST":
         return False, receive
     if not _EDIT_PATH.fullmatch(scope["path"]) or overload.is_bulk_request(scope):
-        return any(each.fullmatch(scope["path"]) for each in (_RELEASE_PATH, _NAMED_UNDO_PATH)), receive
+        return any(pattern.fullmatch(scope["path"]) for pattern in (_RELEASE_PATH, _NAMED_UNDO_PATH)), receive
     body = await read_body(receive, overload.MAX_INTERACTIVE_BODY_BYTES, overload.API_BODY_TIMEOUT_S)
     unread: list[Message] = [{"type": "http.request", "body": body}]
 

@@ -228,7 +228,9 @@ class Protocol3Reporter:
         if report.position:
             fields.append(Format.AREA)
         details = select_fitting_details(report, pending_counts, max_payload_bytes)
-        report = structs.replace(report, **{DETAILS[each]: getattr(state, DETAILS[each]) for each in details})
+        report = structs.replace(
+            report, **{DETAILS[detail]: getattr(state, DETAILS[detail]) for detail in details}
+        )
         self._count_fields(state, fields + details)
 
         def seal_with_receipts(receipts: tuple[Receipt, ...]) -> bytes:

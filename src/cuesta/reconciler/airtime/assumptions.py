@@ -99,7 +99,9 @@ class Assumptions:
             total_s += self.limit_s
         if total_s <= 0 or not self.measurements:
             return total_s
-        if not is_release and all(each.max_charges is None for each in self.measurements.values()):
+        if not is_release and all(
+            measurement.max_charges is None for measurement in self.measurements.values()
+        ):
             return total_s  # The server has no record of the gateway, so nothing bounds the assumptions.
         spent = self._list_spent_charges(now)
         assumed = self._list_assumed_charges(now)
@@ -107,8 +109,11 @@ class Assumptions:
         if log.is_complete:  # Nothing shows that a statistics message is lost, so only the log counts.
             return min(total_s, self._bound_airtime_s(log, spent, assumed, now, is_estimate=False))
         measurements = self.measurements.values()
-        bound_s = min(self._bound_airtime_s(each, spent, assumed, now, is_release) for each in measurements)
-        if is_release and not any(each.is_complete for each in measurements):
+        bound_s = min(
+            self._bound_airtime_s(measurement, spent, assumed, now, is_release)
+            for measurement in measurements
+        )
+        if is_release and not any(measurement.is_complete for measurement in measurements):
             bound_s = 0.0
         return min(total_s, max(bound_s, _subtract_spent(log, log.listed_charges, spent, now)))
 

@@ -110,14 +110,15 @@ def update_limits(estimators: Sequence[DownlinkLimitEstimator], time: float, is_
             # displace it.
             else:
                 has_capacity = (
-                    sum(time - MINUTE_S < each <= time + RX2_OFFSET_S for each in sent_times) < limit
+                    sum(time - MINUTE_S < sent_time <= time + RX2_OFFSET_S for sent_time in sent_times)
+                    < limit
                 )
             if has_capacity:
                 penalties.append(no_limit_penalty)
                 break
         else:
             latest_start = time - MINUTE_S + _TIME_TOLERANCE_S
-            is_marginal = any(sorted(each)[-limit] <= latest_start for each in hypothesis)
+            is_marginal = any(sorted(times)[-limit] <= latest_start for times in hypothesis)
             penalties.append(0.0 if is_marginal else no_capacity_penalty)
     for estimator in estimators:
         estimator.add_penalties(penalties, no_limit_penalty)

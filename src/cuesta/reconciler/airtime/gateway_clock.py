@@ -120,12 +120,12 @@ class GatewayClock:
         """Return None if the gateway cannot time a frame at present."""
         if self._latest.has_gps_time:
             return GatewayTiming(self._estimate_gps_offset_s())
-        samples = [each for each in self._samples if transmit_at - each.ended_at < _MAX_COUNTER_AGE_S]
+        samples = [sample for sample in self._samples if transmit_at - sample.ended_at < _MAX_COUNTER_AGE_S]
         if not samples:
             return None
         context = self._latest.context
         latest_ended_at = median(
-            each.ended_at + compute_elapsed_s(each.reception.context, context) for each in samples
+            sample.ended_at + compute_elapsed_s(sample.reception.context, context) for sample in samples
         )
         if not self.is_estimated:
             return GatewayTiming(
@@ -135,8 +135,8 @@ class GatewayClock:
         latest_offset_s = self._latest.gateway_time - latest_ended_at
         latest_arrival_time = _get_arrival_time(self._latest)
         excess_delay_s = max(
-            latest_arrival_time - _get_arrival_time(each) - compute_elapsed_s(each.context, context)
-            for _, each in samples
+            latest_arrival_time - _get_arrival_time(sample) - compute_elapsed_s(sample.context, context)
+            for _, sample in samples
         )
         slack_s = _get_slack_s(tolerance_ms)
         return GatewayTiming(latest_offset_s + max(slack_s - max(excess_delay_s, 0.0), -slack_s))
@@ -145,7 +145,7 @@ class GatewayClock:
         if len(self._samples) < _MIN_GPS_SAMPLE_COUNT:
             return 0.0
         low_s, offset_s, high_s = quantiles(
-            each.reception.gateway_time - each.ended_at for each in self._samples
+            sample.reception.gateway_time - sample.ended_at for sample in self._samples
         )
         # Members whose clocks disagree say nothing about the gateway's.
         return offset_s if abs(offset_s) < _MAX_GPS_OFFSET_S and high_s - low_s < 2 * _MEMBER_ERROR_S else 0.0

@@ -226,7 +226,7 @@ class AirtimeAccount:
         self._unreported_count -= self._reporting_count
         if self._is_leased:
             self.assumptions.others = Charges(
-                each for each in grant.other_assumed_charges if each[0] > report.now
+                charge for charge in grant.other_assumed_charges if charge[0] > report.now
             )
             self.assumptions.lost_at = grant.lost_at
             self.lease_s += grant.lease_s - report.held_lease_s

@@ -183,12 +183,14 @@ class OtherDownlinks:
             frame_count = min(counters.count_frames_since(previous, reported_counters), len(uplink_counters))
             # A fragment whose sent event is missing stays charged to every gateway, unless the log has it.
             reserved = [
-                each.reservation for each in uplinks if each.reservation and each.reservation.is_charged
+                uplink.reservation
+                for uplink in uplinks
+                if uplink.reservation and uplink.reservation.is_charged
             ]
             has_unlocated_fragment = frame_count > 0 and any(
                 airtime_s > _MIN_LOGGED_AIRTIME_S or account.is_busy(requested_at)
-                for each in reserved
-                for account, airtime_s in each.airtimes_s.items()
+                for reservation in reserved
+                for account, airtime_s in reservation.airtimes_s.items()
             )
             frame_count -= len(reserved)
         read = CounterRead(
@@ -217,7 +219,9 @@ class OtherDownlinks:
     def record_failed_read(self, dev_eui: str, requested_at: float) -> None:
         """Assume the worst durably. No read of another tenant's device ever succeeds."""
         device = self._get_device(dev_eui)
-        due = [each for each in device.unread_uplinks if each.received_at <= requested_at - READ_DELAY_S]
+        due = [
+            uplink for uplink in device.unread_uplinks if uplink.received_at <= requested_at - READ_DELAY_S
+        ]
         device.has_failed_read = True
         self._assume_answers(due, requested_at)
         self._charge_joins(device, requested_at)
@@ -232,18 +236,20 @@ class OtherDownlinks:
         for uplink in read.uplinks:
             self._charge_answer(uplink, -1)
         located_counters = self._locate_reserved_frames(read, log)
-        joins = [each for each in log.join_accepts if each.timestamp not in device.charged_timestamps]
+        joins = [accept for accept in log.join_accepts if accept.timestamp not in device.charged_timestamps]
         answers = [
-            each
-            for each in log.answers
-            if each.uplink_counter in read.uplink_counters
-            and each.uplink_counter not in located_counters
-            and not _is_reported(each, read.reported_counters)
+            answer
+            for answer in log.answers
+            if answer.uplink_counter in read.uplink_counters
+            and answer.uplink_counter not in located_counters
+            and not _is_reported(answer, read.reported_counters)
         ]
         self._charge_logged_frames(device, joins + answers, now)
         unlogged_count = read.frame_count - len(answers)
         if not read.uplinks:  # The log is better than an estimate, as far back as it reaches.
-            unlogged_counters = [each for each in read.uplink_counters if each < log.first_uplink_counter]
+            unlogged_counters = [
+                counter for counter in read.uplink_counters if counter < log.first_uplink_counter
+            ]
             unlogged_count = read.frame_count * len(unlogged_counters) / max(len(read.uplink_counters), 1)
         elif device.is_first_read_late and not device.needs_log:
             device.is_first_read_late = False
@@ -275,11 +281,11 @@ class OtherDownlinks:
         """Charge the frames that an overdue device's `log` has after `accounted_timestamp`."""
         device = self._get_device(dev_eui)
         log = log.extend_counters(0, max(device.reported_counters, default=0))
-        answers = [each for each in log.answers if not _is_reported(each, device.reported_counters)]
-        frames = [each for each in log.join_accepts + answers if each.timestamp > accounted_timestamp]
+        answers = [answer for answer in log.answers if not _is_reported(answer, device.reported_counters)]
+        frames = [frame for frame in log.join_accepts + answers if frame.timestamp > accounted_timestamp]
         device.charged_join_count += sum(
-            each.timestamp > accounted_timestamp and each.timestamp not in device.charged_timestamps
-            for each in log.join_accepts
+            accept.timestamp > accounted_timestamp and accept.timestamp not in device.charged_timestamps
+            for accept in log.join_accepts
         )
         self._charge_logged_frames(device, frames, now)
         if log != FrameLog():
@@ -288,10 +294,10 @@ class OtherDownlinks:
     def _charge_logged_frames(self, device: Device, frames: list[LoggedDownlink], now: float) -> None:
         latest = device.latest_uplink
         # Without an uplink the server's clock is unknown, so the last frame counts as sent now.
-        last_timestamp = max((each.timestamp for each in frames), default=0.0)
+        last_timestamp = max((frame.timestamp for frame in frames), default=0.0)
         clock_offset_s = latest.received_at - latest.timestamp if latest else now - last_timestamp
-        frames = [each for each in frames if each.timestamp not in device.charged_timestamps]
-        timestamps = sorted([*device.charged_timestamps, *(each.timestamp for each in frames)])
+        frames = [frame for frame in frames if frame.timestamp not in device.charged_timestamps]
+        timestamps = sorted([*device.charged_timestamps, *(frame.timestamp for frame in frames)])
         device.charged_timestamps = tuple(timestamps[-_MAX_CHARGED_TIMESTAMP_COUNT:])
         for frame in frames:
             if window := find_window(self.settings, frame.channel):
@@ -302,7 +308,7 @@ class OtherDownlinks:
 
     def _locate_reserved_frames(self, read: CounterRead, log: FrameLog) -> list[int]:
         """Limit each reservation without a sent event to its logged frame. Return their uplinks' counters."""
-        frames = {each.uplink_counter: each for each in log.answers}
+        frames = {answer.uplink_counter: answer for answer in log.answers}
         counters = []
         for uplink in read.uplinks:
             reservation, frame = uplink.reservation, frames.get(uplink.frame_counter)
@@ -436,9 +442,9 @@ def _revert_unread_joins(device: Device) -> None:
 
 def _refund_padding(read: CounterRead, log: FrameLog) -> None:
     sizes = {
-        (each.uplink_counter, each.gateway_id, each.channel.data_rate): each.payload_bytes
-        for each in log.answers
-        if each.port == PORT
+        (answer.uplink_counter, answer.gateway_id, answer.channel.data_rate): answer.payload_bytes
+        for answer in log.answers
+        if answer.port == PORT
     }
     for uplink_counter, frame in read.padded_frames:
         gateway, window = frame.gateway, frame.window
@@ -448,6 +454,6 @@ def _refund_padding(read: CounterRead, log: FrameLog) -> None:
 
 
 def _pop_unread_uplinks(device: Device, until: float) -> list[UnreadUplink]:
-    uplinks = [each for each in device.unread_uplinks if each.received_at <= until]
-    device.unread_uplinks = tuple([each for each in device.unread_uplinks if each.received_at > until])
+    uplinks = [uplink for uplink in device.unread_uplinks if uplink.received_at <= until]
+    device.unread_uplinks = tuple([uplink for uplink in device.unread_uplinks if uplink.received_at > until])
     return uplinks

@@ -60,7 +60,7 @@ class OverdueUplinks:
 
     def pop_due_devices(self, now: float) -> dict[str, float]:
         """Return the accounted timestamp of each device that needs a read, by DevEUI."""
-        due = dict(islice((each for each in self._watches.items() if each[1].due_at <= now), _MAX_BATCH_SIZE))
+        due = dict(islice((item for item in self._watches.items() if item[1].due_at <= now), _MAX_BATCH_SIZE))
         for dev_eui, watch in due.items():
             del self._watches[dev_eui]
             if now < watch.heard_at + HOUR_S:

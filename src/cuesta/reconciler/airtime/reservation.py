@@ -107,5 +107,8 @@ class Reservation(Struct, gc=False):
 
 
 def build_reservation(transmissions: Sequence[Transmission]) -> Reservation:
-    airtimes_s = {each.gateway.get_account(each.window.sub_band): each.airtime_s for each in transmissions}
+    airtimes_s = {
+        transmission.gateway.get_account(transmission.window.sub_band): transmission.airtime_s
+        for transmission in transmissions
+    }
     return Reservation(transmissions, airtimes_s, transmissions[0].start + FRAME_CHARGE_DURATION_S)

@@ -55,7 +55,7 @@ class Answers:
     def record_copy(self, collar: CollarState) -> None:
         if collar.has_separate_copies and self._settings.must_enforce_duty_cycle:
             self._has_separate_copies = True
-            gateways = [self._gateways.table[each.gateway_id] for each in collar.receptions]
+            gateways = [self._gateways.table[reception.gateway_id] for reception in collar.receptions]
             for gateway in gateways:
                 gateway.neighbours.update(gateways)
 
@@ -155,12 +155,12 @@ class Answers:
         settings, table = self._settings, self._gateways.table
         windows = list_windows(settings, collar.frequency_hz, collar.spreading_factor, collar.bandwidth_hz)
         gateways = [
-            table[each.gateway_id]
-            for each in list_possible_senders(collar.receptions)
-            if each.snr_db >= min_snr_db
+            table[sender.gateway_id]
+            for sender in list_possible_senders(collar.receptions)
+            if sender.snr_db >= min_snr_db
         ]
         if covers_later_uplinks or self._has_separate_copies:
-            gateways += [each for gateway in gateways for each in gateway.neighbours]
+            gateways += [neighbour for gateway in gateways for neighbour in gateway.neighbours]
         airtimes_s = {}
         for window in list_slowest_windows(settings) if covers_later_uplinks else windows:
             for gateway in gateways:

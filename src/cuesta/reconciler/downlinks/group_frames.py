@@ -79,11 +79,13 @@ class GroupFrames:
         """
         self._tracker.expire_downlinks(now)
         if not all(
-            self.has_capacity(each, window, transmit_at, payload_bytes, now, has_slot) for each in gateway_ids
+            self.has_capacity(gateway_id, window, transmit_at, payload_bytes, now, has_slot)
+            for gateway_id in gateway_ids
         ):
             return None
         transmissions = [
-            self._build_transmission(each, window, transmit_at, payload_bytes) for each in gateway_ids
+            self._build_transmission(gateway_id, window, transmit_at, payload_bytes)
+            for gateway_id in gateway_ids
         ]
         downlink = Downlink(
             queue_key,
@@ -104,7 +106,9 @@ class GroupFrames:
         """Raise ValueError if `frame` needs more than was reserved. All of the reservation stays charged."""
         if downlink.state is not DownlinkState.RESERVED or downlink.reservation is None:
             return
-        reserved_ids = {each.gateway.gateway_id for each in downlink.reservation.transmissions}
+        reserved_ids = {
+            transmission.gateway.gateway_id for transmission in downlink.reservation.transmissions
+        }
         if len(frame.payload) > downlink.payload_bytes or not reserved_ids.issuperset(frame.gateway_ids):
             raise ValueError(
                 f"frame has {len(frame.payload)} bytes for {frame.gateway_ids}, but only "

@@ -50,7 +50,7 @@ class ServerEvents:
                 self._record_other_frame(collar, event, now)
             return False
         queue = self._tracker.get_queue(event.dev_eui)
-        if any(each.sent_timestamp == event.sent_at for each in queue.downlinks):
+        if any(downlink.sent_timestamp == event.sent_at for downlink in queue.downlinks):
             return True
         downlink = self._find_downlink(event, event.sent_at)
         if downlink is None:
@@ -62,7 +62,9 @@ class ServerEvents:
         # A frame that left before the write was an earlier item's, and this one awaits the next uplink.
         is_written = event.downlink_id is not None or downlink.accepted_at <= downlink.decided_at + elapsed_s
         if event.downlink_id is None:
-            follows_unreported = any(each.state is DownlinkState.UNREPORTED for each in queue.downlinks[-2:])
+            follows_unreported = any(
+                downlink.state is DownlinkState.UNREPORTED for downlink in queue.downlinks[-2:]
+            )
             queue.may_hold_unknown_item |= follows_unreported or not is_written
         if reservation and reservation.transmissions and elapsed_s < SENT_EVENT_TIMEOUT_S:
             transmissions = [self._locate_reserved_frame(downlink, reservation, event)]
@@ -157,12 +159,16 @@ class ServerEvents:
         windows = list_windows(settings, collar.frequency_hz, collar.spreading_factor, collar.bandwidth_hz)
         window = find_reported_window(settings, event) or next(iter(windows), None)
         candidates = list_candidates(settings, collar.receptions, collar.spreading_factor)
-        gateway_ids = [event.gateway_id] if event.gateway_id else [each.gateway_id for each in candidates]
+        gateway_ids = (
+            [event.gateway_id] if event.gateway_id else [candidate.gateway_id for candidate in candidates]
+        )
         if not (window and gateway_ids):
             return []
         start = min(collar.uplink_at + event.sent_at - collar.uplink_timestamp, now)
         gateways = [self._gateways.table[gateway_id] for gateway_id in gateway_ids]
-        gateway = next((each for each in gateways if each.get_free_frame_count(start) >= 1), gateways[0])
+        gateway = next(
+            (gateway for gateway in gateways if gateway.get_free_frame_count(start) >= 1), gateways[0]
+        )
         if start >= collar.uplink_at:
             self._sent_events.learn_limits(gateways, start, is_sent=True)
         self._gateways.use_account(gateway, window.sub_band, now)

@@ -95,8 +95,10 @@ class DownlinkQueue(Struct, gc=False):
         """Return those that were written, and forget the others."""
         for item in self.advance_items:
             item.apply_signal(Signal.WITHDRAWN)
-        self.downlinks = tuple(each for each in self.downlinks if each.state is not DownlinkState.CANCELLED)
-        items = [each for each in self.advance_items if each.state is not DownlinkState.CANCELLED]
+        self.downlinks = tuple(
+            downlink for downlink in self.downlinks if downlink.state is not DownlinkState.CANCELLED
+        )
+        items = [item for item in self.advance_items if item.state is not DownlinkState.CANCELLED]
         self.advance_items = ()
         return items
 
@@ -263,9 +265,9 @@ class DownlinkTracker:
     def _may_await_acknowledgement(self, queue: DownlinkQueue, now: float) -> bool:
         """ChirpStack reuses the frame counter of an item that is deleted before its acknowledgement."""
         return any(
-            each.state in AWAITED_STATES
-            and each.decided_at + self._min_answer_delay_s <= now < each.timeout_at
-            for each in queue.downlinks
+            downlink.state in AWAITED_STATES
+            and downlink.decided_at + self._min_answer_delay_s <= now < downlink.timeout_at
+            for downlink in queue.downlinks
         )
 
     def record_write(self, write: Write, signal: Signal, now: float, error: str | None = None) -> None:
@@ -304,4 +306,7 @@ def _trim_history(queue: DownlinkQueue, length: int) -> tuple[Downlink, ...]:
     queue.may_hold_unknown_item |= not states.isdisjoint(_QUEUED_STATE_SET)
     if states.isdisjoint(UNWRITTEN_STATES):
         return queue.downlinks[-length:]
-    return (*(each for each in older if each.state in UNWRITTEN_STATES), *queue.downlinks[-length:])
+    return (
+        *(older_downlink for older_downlink in older if older_downlink.state in UNWRITTEN_STATES),
+        *queue.downlinks[-length:],
+    )

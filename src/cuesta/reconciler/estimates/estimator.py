@@ -61,7 +61,9 @@ class CompletionEstimator:
         proposal = self._describe_deliveries(sample, collar_count, collar_count, now)
         if not proposal:
             return None
-        replaced = [self._dispatcher.backlog.by_collar.get(each.collar.record.dev_eui) for each in sample]
+        replaced = [
+            self._dispatcher.backlog.by_collar.get(delivery.collar.record.dev_eui) for delivery in sample
+        ]
         pending = self._describe_versions(now)
         replaced_ids = [self._batch_ids[delivery.assignment.version] for delivery in replaced if delivery]
         versions = {
@@ -100,12 +102,12 @@ class CompletionEstimator:
             key=lambda entry: (not entry[1].burst_delays_s, not entry[1].is_urgent, entry[1].queued_at)
         )
         ranches = [self, *neighbours]
-        links = (link for each in ranches for link in each._dispatcher.gateways.values())
+        links = (link for ranch in ranches for link in ranch._dispatcher.gateways.values())
         cell = CellSummary(
-            sum(len(each._collars) for each in ranches),
+            sum(len(ranch._collars) for ranch in ranches),
             len({link.gateway for link in links if link.last_seen_at}),
-            max(len(each._survey.frequencies_hz) for each in ranches),
-            sum_counts(each._survey.counts for each in ranches),
+            max(len(ranch._survey.frequencies_hz) for ranch in ranches),
+            sum_counts(ranch._survey.counts for ranch in ranches),
         )
         estimates = estimate_workloads(self._settings, cell, [workload for _, workload in entries], now)
         results: dict[int, Estimate] = {}
@@ -144,7 +146,11 @@ class CompletionEstimator:
             delivery = next(iter(self._dispatcher.backlog.by_version[version].values()))
             by_urgency[delivery.assignment.urgent].append(version)
         size = len(versions) // MAX_BATCH_COUNT + 1
-        return [each[start : start + size] for each in by_urgency for start in range(0, len(each), size)]
+        return [
+            deliveries[start : start + size]
+            for deliveries in by_urgency
+            for start in range(0, len(deliveries), size)
+        ]
 
     def _describe_deliveries(
         self, sample: Sequence[Delivery], pending_count: int, total_count: int, now: float

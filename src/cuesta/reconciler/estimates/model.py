@@ -58,7 +58,7 @@ def estimate_workloads(
     collars_per_gateway = (
         cell.collar_count / cell.gateway_count if cell.gateway_count else _TYPICAL_COLLARS_PER_GATEWAY
     )
-    airtime_s = fmean(each.uplink_airtime_s for each in workloads)
+    airtime_s = fmean(workload.uplink_airtime_s for workload in workloads)
     channel_load = (
         collars_per_gateway * airtime_s / IDLE_INTERVAL_S / max(cell.channel_count, _MIN_CHANNEL_COUNT)
     )
@@ -67,8 +67,8 @@ def estimate_workloads(
     # An uplink that has collided says nothing about downlinks.
     delivery_ratio = 1 - max(link_loss - congestion / (1 + congestion), 0)
     queues = GatewayQueues(settings, congestion, delivery_ratio)
-    services = [queues.add_workload(each) for each in workloads]
-    unicast_workloads = [each for each in workloads if not each.burst_delays_s]
+    services = [queues.add_workload(workload) for workload in workloads]
+    unicast_workloads = [workload for workload in workloads if not workload.burst_delays_s]
     expected_collar_count = collars_per_gateway * _predict_edited_fraction(cell, unicast_workloads, now)
     overtaking_share = 1 - exp(-OVERTAKING_FACTOR * congestion)
     estimates = []
@@ -78,8 +78,8 @@ def estimate_workloads(
         last_fraction = 1 - exp(log(0.5) / workload.collar_count)
         if workload.burst_delays_s:
             p90_s, last_s = (
-                estimate_group_completion_s(workload, service.end_s, delivery_ratio, congestion, each)
-                for each in (p90_fraction, last_fraction)
+                estimate_group_completion_s(workload, service.end_s, delivery_ratio, congestion, fraction)
+                for fraction in (p90_fraction, last_fraction)
             )
         else:
             later_s = queues.get_busy_s(service.shares) - service.busy_s
@@ -122,8 +122,8 @@ def _estimate_loss(counts: LinkCounts) -> tuple[float, float]:
 def _predict_edited_fraction(cell: CellSummary, workloads: Sequence[Workload], now: float) -> float:
     """Return the share of the cell's collars that will soon get an edit. The newest edit is not evidence."""
     recent_count = sum(
-        each.total_count * exp(min(each.assigned_at - now, 0) / RECENT_EDIT_S)
-        for each in sorted(workloads, key=lambda each: each.assigned_at)[:-1]
+        workload.total_count * exp(min(workload.assigned_at - now, 0) / RECENT_EDIT_S)
+        for workload in sorted(workloads, key=lambda each: each.assigned_at)[:-1]
     )
-    idle_count = max(cell.collar_count - sum(each.total_count for each in workloads), 1)
+    idle_count = max(cell.collar_count - sum(workload.total_count for workload in workloads), 1)
     return idle_count / cell.collar_count * (1 - exp(-RUSH_FACTOR * recent_count / idle_count))

@@ -113,7 +113,9 @@ class BurstLayout:
 
         def compute_cost(phase_ms: int) -> tuple[int, int, int, int]:
             distances_ms = (abs(phase_ms - other_ms) for other_ms in herd_phases_ms)
-            distance_ms = min((min(each, CYCLE_MS - each) for each in distances_ms), default=0)
+            distance_ms = min(
+                (min(distance_ms, CYCLE_MS - distance_ms) for distance_ms in distances_ms), default=0
+            )
             return (
                 (busy_mask & _build_mask(phase_ms, burst_ms)).bit_count(),
                 (herd_mask & _build_transfer_mask(schedule, phase_ms)).bit_count(),

@@ -76,9 +76,12 @@ class GroupLinks:
     def select_tolerance_ms(self, collars: Sequence[CollarState], window: Window, now: float) -> int:
         """Return the narrowest tolerance that suits a gateway which covers almost as many as the best one."""
         coverage = Coverage(window, collars, self._list_gateway_ids(collars, now))
-        counts = {each: len(coverage.select_covered(collars, each)) for each in coverage.gateway_ids}
+        counts = {
+            gateway_id: len(coverage.select_covered(collars, gateway_id))
+            for gateway_id in coverage.gateway_ids
+        }
         min_count = _MIN_COVERED_FRACTION * max(counts.values(), default=0)
-        clocks = (self.get_clock(each) for each, count in counts.items() if count >= min_count)
+        clocks = (self.get_clock(gateway_id) for gateway_id, count in counts.items() if count >= min_count)
         return min((clock.required_tolerance_ms for clock in clocks), default=MIN_TOLERANCE_MS)
 
     def count_windows(self, group: Group) -> int:
@@ -97,7 +100,7 @@ class GroupLinks:
 
     def record_neighbours(self, collars: Sequence[CollarState], now: float) -> None:
         """Record that the frames of the gateways which hear one group can collide at its members."""
-        gateways = [self.gateways[each] for each in self._list_gateway_ids(collars, now)]
+        gateways = [self.gateways[gateway_id] for gateway_id in self._list_gateway_ids(collars, now)]
         for gateway in gateways:
             gateway.neighbours.update(gateways)
 
@@ -158,14 +161,17 @@ class GroupLinks:
         """
         gateway_ids = self._list_gateway_ids(collars, now)
         since = burst_at - _MAX_TIMESTAMP_ERROR_S
-        online_ids = {each for each in gateway_ids if self.gateways[each].online_at >= since}
+        online_ids = {
+            gateway_id for gateway_id in gateway_ids if self.gateways[gateway_id].online_at >= since
+        }
         for collar in collars if len(online_ids) < len(gateway_ids) else ():
             # A later copy of an uplink leaves `online_at` unchanged.
             if collar.uplink_at >= since and not collar.is_webhook_late:
                 online_ids.update(reception.gateway_id for reception in collar.receptions)
         accuracies = {
             gateway_id: accuracy
-            for gateway_id in [each for each in gateway_ids if each in online_ids] or gateway_ids
+            for gateway_id in [gateway_id for gateway_id in gateway_ids if gateway_id in online_ids]
+            or gateway_ids
             if (accuracy := self.predict_accuracy(gateway_id, group, now))
         }
         return Coverage(self._get_window(group), collars, list(accuracies), accuracies)

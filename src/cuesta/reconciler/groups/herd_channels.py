@@ -27,7 +27,7 @@ class HerdChannels:
                 herd_id = collar.record.herd_id
                 self._collar_counts[herd_id, collar.spreading_factor] += 1
                 self._frequencies_hz[herd_id].add(collar.frequency_hz)
-                self._gateway_ids[herd_id].update(each.gateway_id for each in collar.receptions)
+                self._gateway_ids[herd_id].update(reception.gateway_id for reception in collar.receptions)
             else:
                 self._unheard_count += 1
 

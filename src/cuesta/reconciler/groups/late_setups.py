@@ -23,7 +23,7 @@ def choose_late_setup(roster: Roster, member: Member, delivery: Delivery, now: f
         and delivery.missing_count > 1
         and not (delivery.is_urgent or delivery.has_started)
         and can_share_body(delivery)
-        and not any(each.is_urgent for each in gateway.expected_uplinks.list_uplinks(now, now + MINUTE_S))
+        and not any(uplink.is_urgent for uplink in gateway.expected_uplinks.list_uplinks(now, now + MINUTE_S))
     ):
         return False
     state = roster.get_state(member)

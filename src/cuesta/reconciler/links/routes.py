@@ -63,9 +63,9 @@ def compute_min_sender_snr_db(uplink: Uplink, gateways: RanchGateways, is_releas
     accepted_states = (True, None) if is_release else (True,)
     return max(
         (
-            _compute_outranked_snr_db(uplink, each.gateway_id)
-            for each in uplink.receptions
-            if (link := gateways.get(each.gateway_id)) and link.is_sender in accepted_states
+            _compute_outranked_snr_db(uplink, reception.gateway_id)
+            for reception in uplink.receptions
+            if (link := gateways.get(reception.gateway_id)) and link.is_sender in accepted_states
         ),
         default=-inf,
     )
@@ -73,7 +73,10 @@ def compute_min_sender_snr_db(uplink: Uplink, gateways: RanchGateways, is_releas
 
 def record_skipped_gateways(uplink: Uplink, gateways: RanchGateways, sender_id: str) -> None:
     """Record the gateways that ChirpStack should have preferred to `sender_id`, which answered `uplink`."""
-    snr_db = max((each.snr_db for each in uplink.receptions if each.gateway_id == sender_id), default=inf)
+    snr_db = max(
+        (reception.snr_db for reception in uplink.receptions if reception.gateway_id == sender_id),
+        default=inf,
+    )
     for each in uplink.receptions:
         if (link := gateways.get(each.gateway_id)) and snr_db < _compute_outranked_snr_db(
             uplink, each.gateway_id
@@ -83,7 +86,9 @@ def record_skipped_gateways(uplink: Uplink, gateways: RanchGateways, sender_id: 
 
 def _compute_outranked_snr_db(uplink: Uplink, gateway_id: str) -> float:
     """ChirpStack averages a gateway's antennas, so the worst one is a lower bound."""
-    worst_snr_db = min(each.snr_db for each in uplink.receptions if each.gateway_id == gateway_id)
+    worst_snr_db = min(
+        reception.snr_db for reception in uplink.receptions if reception.gateway_id == gateway_id
+    )
     return min(REQUIRED_SNR_DB[uplink.spreading_factor] + _PREFERRED_MARGIN_DB, worst_snr_db)
 
 
@@ -117,7 +122,7 @@ class Router:
     ) -> list[Route]:
         """List the routes that a downlink may take; none if it would be refused or could break a limit."""
         if not self._is_enforced and any(
-            self._table[each.gateway_id].get_free_frame_count(now) < 1 for each in candidates
+            self._table[candidate.gateway_id].get_free_frame_count(now) < 1 for candidate in candidates
         ):
             return []
         routes = self._list_routes(candidates, windows, payload_bytes, now, is_release)

@@ -167,7 +167,9 @@ class Dispatcher:
         """The Things Stack schedules one item at a time, and keeps retrying those for which it was late."""
         sent_events = self._tracker.sent_events
         self._idle_downlinks = [
-            each for each in self._idle_downlinks if each.sent_timestamp is None and now < each.timeout_at
+            downlink
+            for downlink in self._idle_downlinks
+            if downlink.sent_timestamp is None and now < downlink.timeout_at
         ]
         max_count = _MIN_IDLE_WINDOW + self.gateways.heard_count * _IDLE_WINDOW_PER_GATEWAY
         if sent_events.are_enqueues_late:
@@ -223,7 +225,9 @@ class Dispatcher:
             is_prompt = arrived_at - delivery.collar.uplink_at < MAX_RX2_WEBHOOK_AGE_S
             self._predict_routes(delivery, answer, is_prompt and not queue.may_hold_fragment(fragment))
             for route in answer.routes:
-                route.gateway.neighbours.update([self.gateways.table[each.gateway_id] for each in receptions])
+                route.gateway.neighbours.update(
+                    [self.gateways.table[reception.gateway_id] for reception in receptions]
+                )
             if not (answer.candidates and self._scheduler.admit(delivery, answer)):
                 return _explain_refusal(answer, has_airtime=bool(answer.routes))
             if self._settings.poll_hints:
@@ -254,7 +258,9 @@ def _is_release(delivery: Delivery) -> bool:
     if target.is_release or target.fence.rings or target not in record.assignments:
         return target.is_release
     earlier = [
-        each for each in record.superseded if each.is_release or (each.fence.rings and not each.activate_at)
+        superseded
+        for superseded in record.superseded
+        if superseded.is_release or (superseded.fence.rings and not superseded.activate_at)
     ]
     return bool(earlier) and earlier[-1].is_release
 

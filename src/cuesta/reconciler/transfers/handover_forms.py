@@ -66,9 +66,9 @@ def find_missed_step(collar: CollarState, due: Assignment) -> Assignment | None:
         return None
     # `due` replaces the stored moves with a later time, so their fences are no origin.
     preceding_versions = [
-        each.version
-        for each in _list_unconfirmed(collar)
-        if each.version <= collar.newest_version and (each.activate_at or 0) < due.activate_at
+        target.version
+        for target in _list_unconfirmed(collar)
+        if target.version <= collar.newest_version and (target.activate_at or 0) < due.activate_at
     ]
     fence = collar.find_fence(max([collar.active_version, *preceding_versions]))
     if not fence or fence == due.fence or fence.fingerprint in due.predecessors:
@@ -80,7 +80,7 @@ def find_missed_step(collar: CollarState, due: Assignment) -> Assignment | None:
     if collar.progress.bitmap and transfer and transfer.version >= due.version:
         return None  # The collar has a part of `due`, and ignores the fragments of lower versions.
     missed = [
-        each for each in _list_unconfirmed(collar) if collar.newest_version < each.version < due.version
+        target for target in _list_unconfirmed(collar) if collar.newest_version < target.version < due.version
     ]
     route = [due]
     for step in reversed(missed):
@@ -123,8 +123,11 @@ def _may_have_open_fences(collar: CollarState) -> bool:
 
 def _list_accepted_predecessor(record: CollarRecord, fence: Fence | None) -> list[Fence]:
     """List the predecessor in the receipt of `fence`. It is open if any fence from before `fence` is."""
-    fingerprint = next((origin for each, origin in record.confirmed_predecessors if each == fence), None)
-    return [each for each in record.held_fences if each.fingerprint == fingerprint]
+    fingerprint = next(
+        (origin for confirmed_fence, origin in record.confirmed_predecessors if confirmed_fence == fence),
+        None,
+    )
+    return [held_fence for held_fence in record.held_fences if held_fence.fingerprint == fingerprint]
 
 
 def _iterate_origins(
@@ -136,13 +139,13 @@ def _iterate_origins(
     first without naming it. If that assumption is wrong, the checksum fails, and the collar keeps its fences.
     """
     record, active_version = collar.record, collar.active_version
-    yield from (each.fence for each in reversed(preceding_moves))
+    yield from (target.fence for target in reversed(preceding_moves))
     yield collar.find_fence(active_version)
     unconfirmed = _list_unconfirmed(collar)
-    inactive = [each for each in unconfirmed if each.version > active_version]
+    inactive = [target for target in unconfirmed if target.version > active_version]
     if _may_have_open_fences(collar):
-        passed = [each.fence for each in reversed(unconfirmed) if each.version < active_version]
-        inactive_fences = {*record.unactivated_fences, *(each.fence for each in inactive)}
+        passed = [target.fence for target in reversed(unconfirmed) if target.version < active_version]
+        inactive_fences = {*record.unactivated_fences, *(target.fence for target in inactive)}
         former = [fence for fence in passed if fence in record.held_fences]
         former += filter(None, [record.confirmed_fence, *passed])
         former += _list_accepted_predecessor(record, record.confirmed_fence)
@@ -155,4 +158,4 @@ def _iterate_origins(
             yield from (fence for fence in former if _is_joined(fence, move) and fence.contains(position))
         yield from former
     # A stored move or a fragment in flight can still change the active fence before `move` is complete.
-    yield from (each.fence for each in inactive if each.version < move.version)
+    yield from (target.fence for target in inactive if target.version < move.version)

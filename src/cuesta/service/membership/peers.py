@@ -63,7 +63,9 @@ class Peers:
     def get_statuses(self) -> dict[str, NodeStatus | None]:
         """Return each known node's status, or None if it is not live."""
         is_live = self._is_live_by_address.get
-        return {key: each.status if is_live(key) else None for key, each in self.connections.items()}
+        return {
+            key: connection.status if is_live(key) else None for key, connection in self.connections.items()
+        }
 
     def get_live_addresses(self) -> list[str]:
         return [address for address, is_live in self._is_live_by_address.items() if is_live]
@@ -77,13 +79,16 @@ class Peers:
     def is_any_silent(self) -> bool:
         """Return whether a node's heartbeats are overdue, although its host has not closed the connection."""
         return any(
-            each.is_heartbeat_overdue and not each.is_closed_by_host for each in self.connections.values()
+            connection.is_heartbeat_overdue and not connection.is_closed_by_host
+            for connection in self.connections.values()
         )
 
     def are_all_silent(self) -> bool:
         """Return whether there are other nodes, and none of their hosts answers."""
         connections = self.connections.values()
-        return bool(connections) and not any(each.status or each.is_closed_by_host for each in connections)
+        return bool(connections) and not any(
+            connection.status or connection.is_closed_by_host for connection in connections
+        )
 
     def add_address(self, address: str) -> OutboundConnection:
         if address not in self.connections:
@@ -184,7 +189,7 @@ class Peers:
         """After a partition, a node can be heard seconds before its database connections work again."""
         if connection.status and connection.status.is_database_unreachable:
             statuses = filter(None, self.get_statuses().values())
-            return not self._reaches_database() and all(each.is_database_unreachable for each in statuses)
+            return not self._reaches_database() and all(status.is_database_unreachable for status in statuses)
         return True
 
     async def _fetch_placement(self, connection: OutboundConnection) -> None:

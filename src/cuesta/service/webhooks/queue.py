@@ -84,8 +84,8 @@ class WebhookQueue:
                     while ranch_queue and ranch_queue[0].arrived_at < now - timeout_s:
                         self._shed_oldest(level, ranch_id)
         self.has_late_receipts = self.length > 0 and any(
-            each[0].arrived_at < now - overload.LATE_RECEIPT_DELAY_S
-            for each in self._levels[_DURABLE].values()
+            webhooks[0].arrived_at < now - overload.LATE_RECEIPT_DELAY_S
+            for webhooks in self._levels[_DURABLE].values()
         )
         if self._is_in_sender:
             length = max(self.taken_count, int(self._shedding_length * _LENGTH_DECAY_FACTOR))

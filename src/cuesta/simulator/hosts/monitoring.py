@@ -56,7 +56,7 @@ class HostMonitor:
                 if after and (before := starts.result()[host])
             }
             database_samples = [
-                each for each in self._database_samples if started_at <= each.taken_at < ended_at
+                sample for sample in self._database_samples if started_at <= sample.taken_at < ended_at
             ]
             periods.append(
                 Period(
@@ -95,8 +95,11 @@ def list_disruptions(samples: WorkerSamples, start_s: float, end_s: float) -> li
         timeline = [summarize_samples(parts, range(second, second + 1)) for second in seconds]
         disruptions += [
             Disruption(
-                operation, seconds.start + each.start_s, seconds.start + each.end_s, each.failure_count
+                operation,
+                seconds.start + disruption.start_s,
+                seconds.start + disruption.end_s,
+                disruption.failure_count,
             )
-            for each in find_disruptions(operation, timeline)
+            for disruption in find_disruptions(operation, timeline)
         ]
     return disruptions

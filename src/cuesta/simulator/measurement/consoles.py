@@ -172,7 +172,7 @@ class Consoles:
         try:
             yield
             deadline = time.monotonic() + MAX_FINAL_WAIT_S
-            while time.monotonic() < deadline and any(each.awaited_receipts for each in self._consoles):  # noqa: ASYNC110
+            while time.monotonic() < deadline and any(console.awaited_receipts for console in self._consoles):  # noqa: ASYNC110
                 await asyncio.sleep(_FINAL_POLL_INTERVAL_S)
         finally:
             for task in self._tasks:

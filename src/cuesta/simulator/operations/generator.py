@@ -24,7 +24,7 @@ ValueT = TypeVar("ValueT")
 class OperationGenerator:
     """Draws the operation `label` for `ranch`. The backend may have to refuse it."""
 
-    stream: Random
+    random_generator: Random
     ranch: RanchModel
     label: str
 
@@ -32,7 +32,7 @@ class OperationGenerator:
         """Draw an operation that leaves the set of active collars as it is."""
         ranch, label = self.ranch, self.label
         if not ranch.collars:
-            return operations.CreateHerd(label, self.stream.choice(HERD_IDS))
+            return operations.CreateHerd(label, self.random_generator.choice(HERD_IDS))
         is_released = any(ranch.get_current_move(key).release_label for key in ranch.herd_keys.values())
         weights: dict[Callable[[], Operation], int] = {
             self._draw_herd_edit: 14,
@@ -48,43 +48,49 @@ class OperationGenerator:
             lambda: operations.UndoRelease(label): 12 if is_released else 1,
             self.draw_regrouping: 18,
         }
-        return self.stream.choices(list(weights), list(weights.values()))[0]()
+        return self.random_generator.choices(list(weights), list(weights.values()))[0]()
 
     def draw_optional(self, value: ValueT, probability: float) -> ValueT | None:
         return value if self.draw_flag(probability) else None
 
     def draw_flag(self, probability: float) -> bool:
-        return self.stream.random() < probability
+        return self.random_generator.random() < probability
 
     def draw_herd_id(self) -> str:
-        return self.stream.choice(list(self.ranch.herd_keys) or HERD_IDS)
+        return self.random_generator.choice(list(self.ranch.herd_keys) or HERD_IDS)
 
     def draw_dev_euis(self, dev_euis: Sequence[str] = ()) -> tuple[str, ...]:
         """Draw from `dev_euis`, or else from a fixed sample of the active collars."""
         dev_euis = dev_euis or sorted(self.ranch.collars)
         candidates = dev_euis[:: max(1, len(dev_euis) // _CANDIDATE_COLLAR_COUNT)]
-        return tuple(self.stream.sample(candidates, min(len(candidates), self.stream.choice((1, 1, 2, 3)))))
+        return tuple(
+            self.random_generator.sample(
+                candidates, min(len(candidates), self.random_generator.choice((1, 1, 2, 3)))
+            )
+        )
 
     def _draw_time(self) -> float:
-        return (self.ranch.now_s // TIME_STEP_S + self.stream.randint(1, _TIME_STEP_COUNT)) * TIME_STEP_S
+        return (
+            self.ranch.now_s // TIME_STEP_S + self.random_generator.randint(1, _TIME_STEP_COUNT)
+        ) * TIME_STEP_S
 
     def _draw_shape(self) -> str | None:
-        return self.draw_optional(self.stream.choice(SHAPE_NAMES), 0.92)
+        return self.draw_optional(self.random_generator.choice(SHAPE_NAMES), 0.92)
 
     def _draw_change_label(self) -> str:
         labels = list(self.ranch.changes)
-        return labels[-1 - int(self.stream.expovariate(0.3)) % len(labels)]
+        return labels[-1 - int(self.random_generator.expovariate(0.3)) % len(labels)]
 
     def _draw_herd_edit(self) -> Operation:
         activate_at_s = self.draw_optional(self._draw_time(), 0.5)
-        paddock_id = self.stream.choice([None, None, *self.ranch.paddock_shapes])
+        paddock_id = self.random_generator.choice([None, None, *self.ranch.paddock_shapes])
         return operations.SaveEdit(
             self.label,
             herd_id=self.draw_herd_id(),
             shape=None if paddock_id else self._draw_shape(),
             paddock_id=paddock_id,
             activate_at_s=activate_at_s,
-            scheduled_moves=self.stream.choice(_POLICIES),
+            scheduled_moves=self.random_generator.choice(_POLICIES),
             individual_fences="replace" if activate_at_s is None and self.draw_flag(0.25) else "keep",
             urgent=self.draw_flag(0.1),
         )
@@ -96,7 +102,7 @@ class OperationGenerator:
         due_shape = fence[-1] if fence and fence[-1] in SHAPE_NAMES else PADDOCK_NAMES[0]
         index = PADDOCK_NAMES.index(due_shape.removesuffix(REDRAWN_SUFFIX))
         shapes = [*PADDOCK_NAMES[max(0, index - 1) : index + 2], PADDOCK_NAMES[index] + REDRAWN_SUFFIX]
-        shape = self.stream.choice([shape for shape in shapes if shape in SHAPE_NAMES])
+        shape = self.random_generator.choice([shape for shape in shapes if shape in SHAPE_NAMES])
         return operations.SaveEdit(
             self.label,
             herd_id=herd_id,
@@ -113,7 +119,7 @@ class OperationGenerator:
             shape=self._draw_shape(),
             activate_at_s=self.draw_optional(self._draw_time(), 0.35),
             until_s=self.draw_optional(self._draw_time(), 0.25),
-            scheduled_moves=self.stream.choice(_POLICIES),
+            scheduled_moves=self.random_generator.choice(_POLICIES),
         )
 
     def _draw_transit(self) -> Operation:
@@ -121,10 +127,10 @@ class OperationGenerator:
         return operations.SaveTransit(
             self.label,
             self.draw_herd_id(),
-            self.stream.choice(SHAPE_NAMES),
+            self.random_generator.choice(SHAPE_NAMES),
             end_s,
             self.draw_optional(start_s, 0.3),
-            self.stream.choice(_POLICIES),
+            self.random_generator.choice(_POLICIES),
         )
 
     def _draw_plan(self) -> Operation:
@@ -134,18 +140,22 @@ class OperationGenerator:
             for move in self.ranch.list_pending_moves(self.ranch.herd_keys[herd_id])
             if move.destination_s is None and self.draw_flag(0.6)
         }
-        moves |= {self._draw_time(): self._draw_shape() for _ in range(self.stream.randrange(4))}
+        moves |= {self._draw_time(): self._draw_shape() for _ in range(self.random_generator.randrange(4))}
         return operations.ReplacePlan(self.label, herd_id, tuple(sorted(moves.items())))
 
     def draw_cancellation(self) -> Operation:
         names = [move.name for key in self.ranch.timelines for move in self.ranch.list_pending_moves(key)]
-        return operations.CancelEdit(self.label, self.stream.choice([*names, self._draw_change_label()]))
+        return operations.CancelEdit(
+            self.label, self.random_generator.choice([*names, self._draw_change_label()])
+        )
 
     def _draw_edit_undo(self) -> Operation:
         label = self._draw_change_label()
         names = [move.name for delta in self.ranch.changes[label].deltas.values() for move in delta.added]
         names = sorted(name for name in names if name.startswith(f"{label}.")) or [label]
-        return operations.UndoEdit(self.label, self.stream.choice(names), self.stream.choice(_POLICIES))
+        return operations.UndoEdit(
+            self.label, self.random_generator.choice(names), self.random_generator.choice(_POLICIES)
+        )
 
     def draw_rejoining(self) -> Operation:
         ranch = self.ranch
@@ -158,7 +168,7 @@ class OperationGenerator:
         label = self.label
         herd_id = self.draw_herd_id()
         other_id = self.draw_herd_id()
-        new_id = self.stream.choice(HERD_IDS)
+        new_id = self.random_generator.choice(HERD_IDS)
         dev_euis = self.draw_dev_euis()
         is_confirmed = self.draw_flag(0.4)
         source_id = self.draw_optional(herd_id, 0.3)
@@ -170,4 +180,4 @@ class OperationGenerator:
             operations.RenameHerd(label, herd_id, new_id): 2,
             operations.DeleteHerd(label, herd_id): 2,
         }
-        return self.stream.choices(list(weights), list(weights.values()))[0]
+        return self.random_generator.choices(list(weights), list(weights.values()))[0]

@@ -50,7 +50,10 @@ def build_report(
     cells_by_network = defaultdict(list)
     for cell in cells:
         cells_by_network[scenario.get_network_id(cell.gateways[0].ranch_id)].append(cell)
-    parts = {key: (scenario.select_network(key), each) for key, each in sorted(cells_by_network.items())}
+    parts = {
+        key: (scenario.select_network(key), network_cells)
+        for key, network_cells in sorted(cells_by_network.items())
+    }
     ideal_latencies = dict(
         chain.from_iterable(
             compute_ideal_latencies(part, cell).items()
@@ -79,8 +82,8 @@ def build_report(
         phase_latency_s=summarize_phases(edits),
         slowest_percent_causes=count_slowest_causes(edits),
         ideal_latency_s=compute_percentiles(chain(*ideal_latencies.values())),
-        lower_bound_p99_s=_combine_bounds(each.p99_s for each in bounds.values()),
-        link_bound_p99_s=_combine_bounds(each.links_p99_s for each in bounds.values()),
+        lower_bound_p99_s=_combine_bounds(bound.p99_s for bound in bounds.values()),
+        link_bound_p99_s=_combine_bounds(bound.links_p99_s for bound in bounds.values()),
         server_routing_p99_s=_combine_bounds(
             compute_lower_bound(*part, can_select_gateway=False).p99_s for part in parts.values()
         ),
@@ -141,7 +144,9 @@ def build_report(
         latency_quantiles_s=compute_quantiles(latencies, range(1, 101)),
         ideal_latency_quantiles_s=compute_quantiles(chain(*ideal_latencies.values()), range(1, 101)),
         timeline=timeline,
-        herd_latencies_s={index: round(each, 3) for index, each in herd_latencies.items() if each < inf},
+        herd_latencies_s={
+            index: round(latency_s, 3) for index, latency_s in herd_latencies.items() if latency_s < inf
+        },
     )
 
 

@@ -175,7 +175,7 @@ class Farmer:
         assert self._staff
         request, started_at = history.request, time.monotonic()
         release = await self._staff.release_area(plan.area)
-        herd_ids = sorted(each.herd_id for each in release.herds if each.ranch_id == request.ranch_id)
+        herd_ids = sorted(herd.herd_id for herd in release.herds if herd.ranch_id == request.ranch_id)
         self._recorder.write_event(
             events.AreaSelection(
                 time.monotonic(),

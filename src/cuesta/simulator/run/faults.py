@@ -36,7 +36,7 @@ class FaultInjector:
         self._workers = workers
         self._probes = probes
         self._ranches = [ranch for layout in layouts for ranch in layout.ranches]
-        self._stream = create_stream(scenario.seed, "fault_targets")
+        self._random_generator = create_stream(scenario.seed, "fault_targets")
         # This counts the collars by node address, with all nodes up.
         self._node_loads: Counter[str | None] = Counter()
         self._cluster_faults: list[cluster_faults.Fault] = []
@@ -55,7 +55,9 @@ class FaultInjector:
             return partial(self._count_network_server_faults, fault, -1)
         if fault.target == "gateway":
             gateway_ids = {gateway.gateway_id for ranch in self._ranches for gateway in ranch.gateways}
-            gateway_id = self._stream.choice(sorted(gateway_ids - self._offline_gateway_ids or gateway_ids))
+            gateway_id = self._random_generator.choice(
+                sorted(gateway_ids - self._offline_gateway_ids or gateway_ids)
+            )
             await self._set_gateway_online(gateway_id, False)
             return partial(self._set_gateway_online, gateway_id, True)
         if not self._cluster_faults:

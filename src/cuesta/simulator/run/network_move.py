@@ -25,9 +25,13 @@ def declare_shared_gateways(
     if request.network_enforces_duty_cycle:
         return request
     gateways = [gateway for ranch in ranches for gateway in ranch.gateways]
-    local_ids = [each.gateway_id if request.dialect == "tts" else each.eui.lower() for each in gateways]
+    local_ids = [
+        gateway.gateway_id if request.dialect == "tts" else gateway.eui.lower() for gateway in gateways
+    ]
     prefix = build_prefix(previous_network_id)
-    return request.model_copy(update={"shared_gateways": {each: prefix + each for each in local_ids}})
+    return request.model_copy(
+        update={"shared_gateways": {local_id: prefix + local_id for local_id in local_ids}}
+    )
 
 
 class MovingSender(WebhookSender):
@@ -54,9 +58,9 @@ class MovingSender(WebhookSender):
         network_id: str,
         move: NetworkMoveSettings,
     ) -> None:
-        stream = create_stream(self._seed, "network_move", ranch.ranch_id)
+        random_generator = create_stream(self._seed, "network_move", ranch.ranch_id)
         for device in ranch.list_devices():
-            self._move_times_s[device.dev_eui] = move.at_s + stream.uniform(0, move.spread_s)
+            self._move_times_s[device.dev_eui] = move.at_s + random_generator.uniform(0, move.spread_s)
         await clock.sleep_until(move.at_s)
         await client.select_ranch(ranch.ranch_id).put_ranch(RanchRequest(network_id=network_id))
         self._clocks[ranch.ranch_id] = clock

@@ -45,7 +45,7 @@ class Operator:
         self._clock = clock
         self._scenario = scenario
         self._ranch = ranch
-        self._stream = create_stream(scenario.seed, ranch.ranch_id, "operations")
+        self._random_generator = create_stream(scenario.seed, ranch.ranch_id, "operations")
         self._recorded_road_names: set[str] = set()
 
     async def perform_operations(self, farmer: Farmer, origin: Point, epoch: float) -> None:
@@ -57,7 +57,7 @@ class Operator:
         with contextlib.suppress(RefusalError, UnspecifiedError):
             for index in range(self._scenario.operations.count):
                 await self._poll_herds(model, self._draw_interval())
-                if self._stream.random() < _MAP_CHANGE_PROBABILITY:
+                if self._random_generator.random() < _MAP_CHANGE_PROBABILITY:
                     await self._change_map(f"map-{index}")
                 present = model.advance_time(self._clock.synchronize())
                 response = await self._send_operation(*self._draw_operation(present, f"operation-{index}"))
@@ -72,10 +72,14 @@ class Operator:
         now_s = self._clock.synchronize()
         interval_s = self._scenario.operations.mean_interval_s
         delays_s = [
-            fault.at_s + self._stream.uniform(*_FAULT_OFFSETS_S) - now_s for fault in self._scenario.faults
+            fault.at_s + self._random_generator.uniform(*_FAULT_OFFSETS_S) - now_s
+            for fault in self._scenario.faults
         ]
         return min(
-            [self._stream.expovariate(1 / interval_s), *(delay_s for delay_s in delays_s if delay_s > 0)]
+            [
+                self._random_generator.expovariate(1 / interval_s),
+                *(delay_s for delay_s in delays_s if delay_s > 0),
+            ]
         )
 
     async def _start_model(self, farmer: Farmer, origin: Point, epoch: float) -> RanchModel:
@@ -95,7 +99,7 @@ class Operator:
     def _draw_operation(self, model: RanchModel, label: str) -> tuple[Operation, Request]:
         """Draw one that the model accepts: an unanswered attempt of a refused one could succeed later."""
         while True:
-            operation = OperationGenerator(self._stream, model, label).draw_operation()
+            operation = OperationGenerator(self._random_generator, model, label).draw_operation()
             with contextlib.suppress(RefusalError, UnspecifiedError):
                 apply_operation(model, operation)
                 return operation, self._translator.build_request(operation)
@@ -125,7 +129,7 @@ class Operator:
 
     async def _change_map(self, label: str) -> None:
         """Record a random road, or delete it if it is recorded."""
-        name = self._stream.choice(ROAD_NAMES)
+        name = self._random_generator.choice(ROAD_NAMES)
         self._recorded_road_names ^= {name}
         geometry = self._roads[name] if name in self._recorded_road_names else None
         start_s = self._clock.synchronize()

@@ -32,8 +32,8 @@ async def read_back_records(
         listings.append(events.StimulusListing(collar.dev_eui, collar.animal_id, worn_until_s, days))
         track = await client.get_track(collar.dev_eui, datetime.fromtimestamp(epoch, UTC))
         points = [
-            (each.time.timestamp() - epoch, each.position.longitude, each.position.latitude)
-            for each in track.items
+            (point.time.timestamp() - epoch, point.position.longitude, point.position.latitude)
+            for point in track.items
         ]
         recorder.write_event(events.TrackListing(time.monotonic(), ranch.ranch_id, collar.dev_eui, points))
     animal_totals = {

@@ -103,7 +103,9 @@ class _Simulation:
             results, faults = await self._run_scenario(cluster, workers)
             segments = [result.segment for result in results]
             write_history(history_path, scenario.name, scenario.seed, segments)
-            self._observer.show_message(f"Checking {sum(each.event_count for each in segments):,} events")
+            self._observer.show_message(
+                f"Checking {sum(segment.event_count for segment in segments):,} events"
+            )
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(cluster.stop())
                 verdicts = await workers.call_all(Worker.check_segment)

@@ -43,7 +43,7 @@ class Staff:
         async def read_edit() -> tuple[Edit, dict[str, Any]] | None:
             request = Request("GET", f"/v1/ranches/{ranch_id}/changes", {"limit": "200"})
             changes = msgspec.json.decode(await self._client.send_request(request))["items"]
-            change = next((each for each in changes if each["kind"] == "release"), None)
+            change = next((change for change in changes if change["kind"] == "release"), None)
             async for event in ranch.list_events():
                 if change and event.edit_id and event.details.get("release_id") == release_id:
                     return await ranch.get_edit(event.edit_id), change

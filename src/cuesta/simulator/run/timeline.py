@@ -58,7 +58,7 @@ class Timeline:
                     steps.append(_Step(fault.at_s + real_time_s, partial(self._revert_fault, index)))
                 real_time_s = None
             steps.append(_Step(fault.at_s, partial(self._run_fault, index, fault, real_time_s)))
-        for wave in (each for each in self.scenario.edits if each.shape == "area_release"):
+        for wave in (edit for edit in self.scenario.edits if edit.shape == "area_release"):
             start_s = max(wave.start_s - _RELEASE_MARGIN_S, 0)
             steps.append(_Step(start_s, partial(asyncio.sleep, 2 * _RELEASE_MARGIN_S)))
         pending = deque(sorted(steps, key=lambda step: step.at_s))

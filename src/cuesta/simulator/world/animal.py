@@ -25,7 +25,12 @@ MAX_WALK_DURATION_S = 1500.0
 
 class Animal:
     def __init__(
-        self, home: Position, range_m: float, projection: Projection, stream: Random, start_s: float = 0.0
+        self,
+        home: Position,
+        range_m: float,
+        projection: Projection,
+        random_generator: Random,
+        start_s: float = 0.0,
     ) -> None:
         self.position = home
         self.point = projection.to_point(home)
@@ -34,7 +39,7 @@ class Animal:
         self._home = home
         self._range_m = range_m
         self._projection = projection
-        self._stream = stream
+        self._random_generator = random_generator
         self._time_s = start_s
 
     @property
@@ -51,7 +56,10 @@ class Animal:
         is_contained = fence.contains(self.point)
         step_m = GRAZING_STEP_M * sqrt(elapsed_s)
         x, y = self.position
-        position = x + self._stream.uniform(-step_m, step_m), y + self._stream.uniform(-step_m, step_m)
+        position = (
+            x + self._random_generator.uniform(-step_m, step_m),
+            y + self._random_generator.uniform(-step_m, step_m),
+        )
         if not fence.rings:
             if dist(position, self._home) > self._range_m:
                 position = _move_towards(position, self._home, DRIFT_SPEED_M_PER_S * elapsed_s)
@@ -60,7 +68,7 @@ class Animal:
             position = _move_towards(position, target, DRIFT_SPEED_M_PER_S * elapsed_s)
         point = self._projection.to_point(position)
         is_stimulated = is_contained and self.is_restrained and not fence.contains(point)
-        if not is_stimulated or self._stream.random() < ESCAPE_PROBABILITY:
+        if not is_stimulated or self._random_generator.random() < ESCAPE_PROBABILITY:
             self.position = position
             self.point = point
 
@@ -79,10 +87,12 @@ class RotatingAnimal(Animal):
         loop: tuple[Paddock, ...],
         range_m: float,
         projection: Projection,
-        stream: Random,
+        random_generator: Random,
         start_s: float = 0.0,
     ) -> None:
-        super().__init__(_draw_grazing_position(loop[0], stream), range_m, projection, stream, start_s)
+        super().__init__(
+            _draw_grazing_position(loop[0], random_generator), range_m, projection, random_generator, start_s
+        )
         self._loop = loop
         self._paddock_index = 0  # During a walk, this is the index of the destination.
         self._followed_fence: Fence | None = None
@@ -126,9 +136,9 @@ class RotatingAnimal(Animal):
                 if fence.contains(self.point):  # It has escaped through the opening before the move.
                     waypoints = [self.position]
                 route = LineString(
-                    [*waypoints, paddock.center, _draw_grazing_position(paddock, self._stream)]
+                    [*waypoints, paddock.center, _draw_grazing_position(paddock, self._random_generator)]
                 )
-                start_s = time_s + self._stream.uniform(0, MAX_DEPARTURE_DELAY_S)
+                start_s = time_s + self._random_generator.uniform(0, MAX_DEPARTURE_DELAY_S)
                 self._walk = _Walk(
                     route, start_s, max(WALK_SPEED_M_PER_S, route.length / MAX_WALK_DURATION_S)
                 )
@@ -136,9 +146,11 @@ class RotatingAnimal(Animal):
             return
 
 
-def _draw_grazing_position(paddock: Paddock, stream: Random) -> Position:
+def _draw_grazing_position(paddock: Paddock, random_generator: Random) -> Position:
     return _move_towards(
-        paddock.center, paddock.opening, stream.uniform(0, dist(paddock.center, paddock.opening) / 2)
+        paddock.center,
+        paddock.opening,
+        random_generator.uniform(0, dist(paddock.center, paddock.opening) / 2),
     )
 
 

@@ -25,13 +25,13 @@ class Behaviour:
 
     def __init__(self, scenario: Scenario, animal_id: str) -> None:
         settings = scenario.animals
-        self._stream = stream = create_stream(scenario.seed, "behaviour", animal_id)
-        is_stubborn = draw_event(stream, settings.stubborn_fraction)
-        is_downed = draw_event(stream, settings.downed_fraction)
+        self._random_generator = random_generator = create_stream(scenario.seed, "behaviour", animal_id)
+        is_stubborn = draw_event(random_generator, settings.stubborn_fraction)
+        is_downed = draw_event(random_generator, settings.downed_fraction)
         self.downed_at_s = (
-            stream.uniform(0, DOWNING_PERIOD_FRACTION * settings.duration_s) if is_downed else inf
+            random_generator.uniform(0, DOWNING_PERIOD_FRACTION * settings.duration_s) if is_downed else inf
         )
-        self._approach_rate = settings.approaches_per_day / DAY_S * stream.uniform(0.5, 1.5)
+        self._approach_rate = settings.approaches_per_day / DAY_S * random_generator.uniform(0.5, 1.5)
         self._approach_rate *= STUBBORN_APPROACH_FACTOR if is_stubborn else 1
         self._learning_factor = 1.0 if is_stubborn else LEARNING_FACTOR
         self._excess_probability = NAIVE_PULSE_PROBABILITY - TRAINED_PULSE_PROBABILITY
@@ -45,7 +45,10 @@ class Behaviour:
         while self._next_approach_s <= min(time_s, self.downed_at_s):
             self._next_approach_s += self._draw_interval()
             is_cued = collar.enforcer.containment is Containment.CONTAINED and collar.give_stimulus(False)
-            if is_cued and self._stream.random() < TRAINED_PULSE_PROBABILITY + self._excess_probability:
+            if (
+                is_cued
+                and self._random_generator.random() < TRAINED_PULSE_PROBABILITY + self._excess_probability
+            ):
                 collar.give_stimulus(True)
                 self._excess_probability *= self._learning_factor
         animal.is_restrained = not collar.is_pulse_limit_reached
@@ -53,4 +56,4 @@ class Behaviour:
             collar.motionless_since = epoch + time_s
 
     def _draw_interval(self) -> float:
-        return self._stream.expovariate(self._approach_rate) if self._approach_rate else inf
+        return self._random_generator.expovariate(self._approach_rate) if self._approach_rate else inf

@@ -35,12 +35,12 @@ _PREFIXES_WITHOUT_BODY = COMPLETION_PREFIX, DUE_NOTICE_PREFIX
 
 
 class CollarApplication:
-    def __init__(self, context: CellContext, layout: CollarLayout, stream: Random) -> None:
+    def __init__(self, context: CellContext, layout: CollarLayout, random_generator: Random) -> None:
         self._context = context
         self._events = context.events
         self._settings = context.scenario.collar
         self._dev_eui = layout.dev_eui
-        self._stream = stream
+        self._random_generator = random_generator
         self.firmware = layout.firmware or create_firmware(context.scenario, layout, context.fleet_key)
         context.rollout.record_protocol(
             layout.dev_eui,
@@ -50,9 +50,9 @@ class CollarApplication:
         self._enforced = self.firmware.flash.active
         self._unrecorded_activations: list[Flash] = []
         self.firmware.activation_listener = self._unrecorded_activations.append
-        self._battery_percent = stream.randint(*BATTERY_RANGE_PERCENT)
-        if draw_event(stream, self._settings.weak_battery_fraction):
-            self._battery_percent = stream.randint(*WEAK_BATTERY_RANGE_PERCENT)
+        self._battery_percent = random_generator.randint(*BATTERY_RANGE_PERCENT)
+        if draw_event(random_generator, self._settings.weak_battery_fraction):
+            self._battery_percent = random_generator.randint(*WEAK_BATTERY_RANGE_PERCENT)
         self._activation_event_id: int | None = None
         self._storage_loss_at_s = layout.storage_loss_at_s
         self._next_reboot_s = self._draw_fault_time(self._settings.reboots_per_day)
@@ -64,11 +64,11 @@ class CollarApplication:
         self._monitor = AnimalMonitor(context, self.firmware)
         self._next_coverage_gap_s = self._draw_fault_time(self._settings.coverage_gaps_per_day)
         self._coverage_returns_at_s = -inf
-        self.animal = context.create_animal(layout, stream)
+        self.animal = context.create_animal(layout, random_generator)
         self._behaviour = context.get_behaviour(layout.animal_id)
         if self._behaviour:
             self.animal.downed_at_s = self._behaviour.downed_at_s
-        self._gps = GpsReceiver(context, self.firmware, self.animal, stream)
+        self._gps = GpsReceiver(context, self.firmware, self.animal, random_generator)
 
     def prepare_uplink(self) -> bool:
         """Bring the collar and its animal up to the current time. Return whether the collar must rejoin."""
@@ -87,18 +87,20 @@ class CollarApplication:
         time_s = self._events.time_s
         if time_s >= self._next_coverage_gap_s:
             self._next_coverage_gap_s = self._draw_fault_time(self._settings.coverage_gaps_per_day)
-            self._coverage_returns_at_s = time_s + self._stream.expovariate(1 / self._settings.coverage_gap_s)
+            self._coverage_returns_at_s = time_s + self._random_generator.expovariate(
+                1 / self._settings.coverage_gap_s
+            )
         return time_s >= self._coverage_returns_at_s
 
     def build_payload(self, max_payload_bytes: int) -> ApplicationPayload | None:
         settings, collar = self._settings, self.firmware
         if max_payload_bytes < MIN_PAYLOAD_LIMIT_BYTES or draw_event(
-            self._stream, settings.empty_uplink_probability
+            self._random_generator, settings.empty_uplink_probability
         ):
             return None
         unconfirmed_version = max(self._last_fragment_version, collar.flash.active.version + 1)
         if faulty_payload := draw_faulty_payload(
-            settings, collar.report_port, unconfirmed_version, self._stream
+            settings, collar.report_port, unconfirmed_version, self._random_generator
         ):
             if faulty_payload.port == PORT:
                 self._reading = self._report_reader.read_faulty_payload(faulty_payload.data)
@@ -237,4 +239,8 @@ class CollarApplication:
         return True
 
     def _draw_fault_time(self, rate_per_day: float) -> float:
-        return self._events.time_s + self._stream.expovariate(rate_per_day / DAY_S) if rate_per_day else inf
+        return (
+            self._events.time_s + self._random_generator.expovariate(rate_per_day / DAY_S)
+            if rate_per_day
+            else inf
+        )

@@ -30,7 +30,7 @@ class CellContext:
         self.events = EventQueue(start_s=0 - scenario.warmup_s)
         self.radio_use = RadioUse()
         self.group_messages = GroupMessageLog()
-        self.clock_stream = self.create_stream("clocks")
+        self.clock_generator = self.create_stream("clocks")
         self.rollout = RolloutTracker(layout, edits, self.events)
         self.stolen_dev_euis = {dev_eui for edit in edits for dev_eui in edit.stolen_dev_euis}
         self._behaviours: dict[str, Behaviour] = {}  # The key is the ear tag.
@@ -43,12 +43,12 @@ class CellContext:
             for collar in herd.collars
         }
 
-    def create_animal(self, collar: CollarLayout, stream: Random) -> Animal:
+    def create_animal(self, collar: CollarLayout, random_generator: Random) -> Animal:
         range_m = self.scenario.fleet.herd_radius_m
         projection = self.layout.projection
         if loop := self._loops_by_animal_id.get(collar.animal_id):
-            return RotatingAnimal(loop, range_m, projection, stream, self.events.time_s)
-        return Animal(collar.position, range_m, projection, stream, self.events.time_s)
+            return RotatingAnimal(loop, range_m, projection, random_generator, self.events.time_s)
+        return Animal(collar.position, range_m, projection, random_generator, self.events.time_s)
 
     def get_behaviour(self, animal_id: str) -> Behaviour | None:
         """Return None if the scenario's animals neither approach their fences nor go down."""

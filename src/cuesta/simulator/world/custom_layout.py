@@ -29,7 +29,7 @@ def build_custom_cell(
     `keys` holds, by DevEUI, the keys that are not derived from the fleet key.
     A herd gets a gateway at its centre unless it is within the coverage area of an earlier one.
     """
-    stream = create_stream(scenario.seed, "custom_ranch", ranch_id)
+    random_generator = create_stream(scenario.seed, "custom_ranch", ranch_id)
     projection = Projection.from_degrees(*next(iter(herds.values()))[:2])
     coverage_radius_m = 1000 * sqrt(scenario.fleet.area_per_gateway_km2) / 2
     herd_layouts: list[HerdLayout] = []
@@ -40,15 +40,15 @@ def build_custom_cell(
             CollarLayout(
                 dev_eui,
                 animal_id="",
-                position=draw_disc_position(center, scenario.fleet.herd_radius_m, stream),
-                first_uplink_s=stream.uniform(0, scenario.collar.idle_interval_s),
+                position=draw_disc_position(center, scenario.fleet.herd_radius_m, random_generator),
+                first_uplink_s=random_generator.uniform(0, scenario.collar.idle_interval_s),
                 key=keys.get(dev_eui),
             )
             for dev_eui in dev_euis
         ]
         herd_layouts.append(HerdLayout(herd_id, center, collars))
         if all(dist(center, gateway.position) > coverage_radius_m for gateway in gateways):
-            eui = f"02CB{stream.getrandbits(48):012X}"
+            eui = f"02CB{random_generator.getrandbits(48):012X}"
             gateways.append(GatewayLayout(f"gateway-{eui.lower()}", eui, ranch_id, center))
     ranch = RanchLayout(ranch_id, ranch_id, herd_layouts, gateways, replacements=[], unregistered_devices=[])
     return CellLayout(cell_index, projection, [ranch])

@@ -56,7 +56,10 @@ class PlannedEdit(Struct, frozen=True):
 
 
 def format_ring(ring: Ring) -> dict[str, Any]:
-    return {"type": "Polygon", "coordinates": [[list(convert_to_degrees(each)) for each in (*ring, ring[0])]]}
+    return {
+        "type": "Polygon",
+        "coordinates": [[list(convert_to_degrees(corner)) for corner in (*ring, ring[0])]],
+    }
 
 
 @dataclass(eq=False)
@@ -144,11 +147,11 @@ def _select_herds(
 ) -> dict[_HerdPlan, float]:
     """Return the herds that the wave selects, each with the time of its first call."""
     wave = scenario.edits[wave_index]
-    stream = create_stream(scenario.seed, "wave", wave_index)
+    random_generator = create_stream(scenario.seed, "wave", wave_index)
     remaining_collar_count = wave.herd_fraction * sum(len(herd.layout.collars) for herd in candidates)
     selected: dict[_HerdPlan, float] = {}
-    for herd in stream.sample(candidates, len(candidates)):
-        at_s = wave.start_s + stream.uniform(0, wave.spread_s)
+    for herd in random_generator.sample(candidates, len(candidates)):
+        at_s = wave.start_s + random_generator.uniform(0, wave.spread_s)
         fence_count = sum(
             time_s <= at_s and not scenario.edits[index].is_release for time_s, index, _ in herd.calls
         )
@@ -187,7 +190,7 @@ def _select_stolen_collars(scenario: Scenario, herds: list[_HerdPlan]) -> None:
 
 def _draw_herd_edits(scenario: Scenario, herd: _HerdPlan, cell_index: int) -> list[PlannedEdit]:
     edits: list[PlannedEdit] = []
-    streams = {
+    random_generators = {
         wave_index: create_stream(scenario.seed, "shape", wave_index, herd.ranch_id, herd.layout.herd_id)
         for _, wave_index, _ in herd.calls
     }
@@ -197,24 +200,28 @@ def _draw_herd_edits(scenario: Scenario, herd: _HerdPlan, cell_index: int) -> li
     fences: list[tuple[Ring, Position]] = []
     for at_s, wave_index, repeat_index in sorted(herd.calls):
         wave = scenario.edits[wave_index]
-        stream = streams[wave_index]
+        random_generator = random_generators[wave_index]
         loop: tuple[Paddock, ...] = ()
         ring: Ring = ()
         center = fences[-1][1] if fences else herd.layout.center
         if wave.shape == "rotate":
             if paddocks is None:
-                loop = draw_loop(wave, herd.layout.center, herd.ranch_center, herd.projection, stream)
+                loop = draw_loop(
+                    wave, herd.layout.center, herd.ranch_center, herd.projection, random_generator
+                )
                 paddocks = cycle(loop)
                 opening_corners = find_opening_corners(loop)
             paddock = next(paddocks)
             ring, center = paddock.ring, paddock.center
         elif wave.shape == "new":
             center = herd.layout.center
-            ring = draw_new_ring(wave, center, herd.projection, stream)
+            ring = draw_new_ring(wave, center, herd.projection, random_generator)
         elif wave.shape == "strip":
-            ring = draw_strip_ring(fences[-1][0], herd.projection, stream)
+            ring = draw_strip_ring(fences[-1][0], herd.projection, random_generator)
         elif wave.shape == "redraw":
-            ring = draw_redrawn_ring(fences[-1][0], center, opening_corners, herd.projection, stream)
+            ring = draw_redrawn_ring(
+                fences[-1][0], center, opening_corners, herd.projection, random_generator
+            )
         elif wave.shape == "return":
             ring, center = fences[-2]
         if ring:

@@ -100,7 +100,7 @@ class EndDevice:
         mac: DeviceMac,
         links: Links,
         selector: DataRateSelector,
-        stream: Random,
+        random_generator: Random,
         start_transmission: Callable[[Transmission], None],
     ) -> None:
         radio = context.scenario.radio
@@ -114,9 +114,9 @@ class EndDevice:
         self._layout = layout
         self._mac = mac
         self._selector = selector
-        self._stream = stream
+        self._random_generator = random_generator
         self._start_transmission = start_transmission
-        self._application = CollarApplication(context, layout, stream)
+        self._application = CollarApplication(context, layout, random_generator)
         self._frequencies_hz = context.region.uplink_frequencies_hz[: radio.channel_count]
         self._budget = TransmitBudget(context.region, radio.duty_cycle_model)
         self._use = context.radio_use
@@ -228,7 +228,7 @@ class EndDevice:
             return
         start_s, frequency_hz = self._select_channel(self._compute_max_airtime(data_rate))
         if start_s > time_s:
-            self._schedule_uplink(start_s + self._stream.uniform(0, MAX_BACKOFF_S), is_regular)
+            self._schedule_uplink(start_s + self._random_generator.uniform(0, MAX_BACKOFF_S), is_regular)
         else:
             self._send_frame(Channel(frequency_hz, data_rate), is_regular, burst=None)
 
@@ -288,7 +288,7 @@ class EndDevice:
             self.logger.record_uplink(intended_start_s, last_window_s - signal.end_s, flags)
         if is_regular:
             self._interval_start_s = intended_start_s
-            self._jitter_factor = 1 + self._settings.interval_jitter * self._stream.uniform(-1, 1)
+            self._jitter_factor = 1 + self._settings.interval_jitter * self._random_generator.uniform(-1, 1)
         self._schedule_next_uplink()
 
     def _plan_windows(self, transmission: Transmission, burst: TimedBurst | None) -> float:
@@ -302,20 +302,20 @@ class EndDevice:
 
     def _select_data_rate(self) -> DataRate:
         self.links.set_position(self._application.animal.position)
-        if draw_event(self._stream, self._settings.data_rate_drop_probability):
+        if draw_event(self._random_generator, self._settings.data_rate_drop_probability):
             return self._selector.slowest_data_rate
         return self._selector.select_data_rate(self.links)
 
     def _select_channel(self, airtime_s: float) -> tuple[float, int]:
         """Return the earliest start that the duty cycle permits, and a random channel that is free then."""
         time_s = self._events.time_s
-        frequency_hz = self._stream.choice(self._frequencies_hz)
+        frequency_hz = self._random_generator.choice(self._frequencies_hz)
         if self._budget.can_transmit(time_s, airtime_s, frequency_hz):
             return time_s, frequency_hz
         start_s, _, frequency_hz = min(
             (
                 self._budget.get_earliest_start(time_s, airtime_s, candidate_hz),
-                self._stream.random(),
+                self._random_generator.random(),
                 candidate_hz,
             )
             for candidate_hz in self._frequencies_hz
@@ -329,7 +329,9 @@ class EndDevice:
         if self._application.firmware.is_next_report_timed:
             report_s = self._uplink_start_s + interval_s
         if self._mac.needs_uplink or self._unanswered_transmission:
-            self._schedule_uplink(earliest_s + self._stream.uniform(0, MAX_BACKOFF_S), is_regular=False)
+            self._schedule_uplink(
+                earliest_s + self._random_generator.uniform(0, MAX_BACKOFF_S), is_regular=False
+            )
         elif not self._schedule_burst(max(earliest_s, self._interval_start_s + MIN_REPORT_GAP_MS / 1000)):
             self._schedule_uplink(max(earliest_s, report_s), is_regular=True)
 
@@ -344,7 +346,7 @@ class EndDevice:
         if self._application.firmware.uses_slots:
             start_ms = find_slot_start_ms(ceil(1000 * (self._epoch + time_s)), self._slot_spreading_factor)
             time_s = max(time_s, start_ms / 1000 - self._epoch)
-            time_s += self._stream.uniform(0, self._settings.clock_error_s)
+            time_s += self._random_generator.uniform(0, self._settings.clock_error_s)
         if time_s < self._stop_time_s:
             self._uplink_event_id = self._events.schedule(
                 time_s, self._transmit_uplink, is_regular, data_rate

@@ -19,17 +19,19 @@ _MAX_REDRAW_ATTEMPT_COUNT = 10_000
 _SNAP_TOLERANCE_M = 1.0
 
 
-def draw_area_m2(wave: EditWave, stream: Random) -> float:
-    return SQUARE_METRES_PER_HECTARE * exp(stream.uniform(log(wave.area_ha[0]), log(wave.area_ha[1])))
+def draw_area_m2(wave: EditWave, random_generator: Random) -> float:
+    return SQUARE_METRES_PER_HECTARE * exp(
+        random_generator.uniform(log(wave.area_ha[0]), log(wave.area_ha[1]))
+    )
 
 
-def draw_new_ring(wave: EditWave, center: Position, projection: Projection, stream: Random) -> Ring:
+def draw_new_ring(wave: EditWave, center: Position, projection: Projection, random_generator: Random) -> Ring:
     """Draw sorted uniform angles and independent radii around `center`, scaled to a log-uniform area."""
-    corner_count = stream.randint(*wave.corner_count)
-    area_m2 = draw_area_m2(wave, stream)
+    corner_count = random_generator.randint(*wave.corner_count)
+    area_m2 = draw_area_m2(wave, random_generator)
     while True:
-        angles = sorted(stream.uniform(0, tau) for _ in range(corner_count))
-        radii = [stream.uniform(*RELATIVE_RADIUS_RANGE) for _ in angles]
+        angles = sorted(random_generator.uniform(0, tau) for _ in range(corner_count))
+        radii = [random_generator.uniform(*RELATIVE_RADIUS_RANGE) for _ in angles]
         offsets = [
             (radius * cos(angle), radius * sin(angle)) for radius, angle in zip(radii, angles, strict=True)
         ]
@@ -42,23 +44,27 @@ def draw_new_ring(wave: EditWave, center: Position, projection: Projection, stre
             return ring
 
 
-def draw_strip_ring(previous: Ring, projection: Projection, stream: Random) -> Ring:
+def draw_strip_ring(previous: Ring, projection: Projection, random_generator: Random) -> Ring:
     """Move two adjacent corners of `previous` away from its centroid, by independent distances."""
     positions = [projection.to_position(corner) for corner in previous]
     centroid = Polygon(positions).centroid
     while True:
         corners = list(previous)
-        second_index = stream.randrange(len(corners))
+        second_index = random_generator.randrange(len(corners))
         for index in (second_index - 1, second_index):
             x, y = positions[index]
-            ratio = stream.uniform(*STRIP_ADVANCE_RANGE_M) / dist((x, y), (centroid.x, centroid.y))
+            ratio = random_generator.uniform(*STRIP_ADVANCE_RANGE_M) / dist((x, y), (centroid.x, centroid.y))
             corners[index] = projection.to_point((x + ratio * (x - centroid.x), y + ratio * (y - centroid.y)))
         if is_simple_ring(ring := tuple(corners)):
             return ring
 
 
 def draw_redrawn_ring(
-    previous: Ring, center: Position, fixed_corners: Container[Point], projection: Projection, stream: Random
+    previous: Ring,
+    center: Position,
+    fixed_corners: Container[Point],
+    projection: Projection,
+    random_generator: Random,
 ) -> Ring:
     """Move two corners of `previous` that are not in `fixed_corners` towards `center`, which stays inside."""
     positions = [projection.to_position(corner) for corner in previous]
@@ -66,8 +72,8 @@ def draw_redrawn_ring(
     movable_indexes = [index for index, corner in enumerate(previous) if corner not in fixed_corners]
     for _ in range(_MAX_REDRAW_ATTEMPT_COUNT):
         ratios = {
-            index: stream.uniform(*REDRAW_RETREAT_RANGE_M) / dist(positions[index], center)
-            for index in stream.sample(movable_indexes, 2)
+            index: random_generator.uniform(*REDRAW_RETREAT_RANGE_M) / dist(positions[index], center)
+            for index in random_generator.sample(movable_indexes, 2)
         }
         corners = list(previous)
         for index, ratio in ratios.items():

@@ -49,10 +49,10 @@ def create_firmware(scenario: Scenario, layout: CollarLayout, fleet_key: bytes) 
             create_stream(scenario.seed, "version", dev_eui).choice(versions) if versions[1:] else versions[0]
         )
         collar.firmware_version = FirmwareVersion(*map(int, version.split(".")))
-    stream = create_stream(scenario.seed, "firmware", dev_eui)
-    stream.random()  # `draw_protocol` has used this value.
-    if stream.random() < settings.invalid_clock_fraction and protocol > 1:
+    random_generator = create_stream(scenario.seed, "firmware", dev_eui)
+    random_generator.random()  # `draw_protocol` has used this value.
+    if random_generator.random() < settings.invalid_clock_fraction and protocol > 1:
         collar.clock_offset_s = None
-    elif stream.random() < settings.wrong_clock_fraction:
+    elif random_generator.random() < settings.wrong_clock_fraction:
         collar.clock_offset_s = settings.wrong_clock_offset_s
     return collar

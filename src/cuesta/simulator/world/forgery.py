@@ -37,12 +37,12 @@ _RECORDED_MESSAGE_COUNT = 8
 class Forger:
     """Each attack is a list of payloads, one for each round. Members must reject every one of them."""
 
-    def __init__(self, dev_eui: str, key: bytes, membership: Membership, stream: Random) -> None:
+    def __init__(self, dev_eui: str, key: bytes, membership: Membership, random_generator: Random) -> None:
         self.membership = membership
         self._dev_eui = dev_eui
         self._key = key
-        self._stream = stream
-        self._signing_key = SigningKey(stream.randbytes(32))
+        self._random_generator = random_generator
+        self._signing_key = SigningKey(random_generator.randbytes(32))
         self._heard_frames: dict[int, GroupFrame] = {}  # The backend's latest message, by fragment index.
         self._heard_messages: deque[GroupMessage] = deque(maxlen=_RECORDED_MESSAGE_COUNT)
 
@@ -62,10 +62,10 @@ class Forger:
 
     def draw_attack(self, held_version: int, point: Point) -> list[bytes]:
         """`held_version` is the stolen collar's newest version, and `point` is near its herd."""
-        stream = self._stream
-        version = stream.choice((min(held_version + 1, MAX_VERSION), MAX_VERSION))
+        random_generator = self._random_generator
+        version = random_generator.choice((min(held_version + 1, MAX_VERSION), MAX_VERSION))
         false_fence = Fence((tuple(add_points(point, offset) for offset in _FALSE_FENCE_OFFSETS),))
-        plan = plan_transfer(Assignment(version, stream.choice((false_fence, NO_FENCE))))
+        plan = plan_transfer(Assignment(version, random_generator.choice((false_fence, NO_FENCE))))
         attacks: list[Callable[[TransferPlan], list[bytes]]] = [
             self._sign_with_own_key,
             self._tag_with_held_keys,
@@ -74,7 +74,7 @@ class Forger:
             attacks += self._poison_transfer, self._poison_finished_id, self._prompt_receipts
         if self._heard_messages:
             attacks += self._reuse_signature, self._replay_message
-        return stream.choice(attacks)(plan)
+        return random_generator.choice(attacks)(plan)
 
     def _sign_with_own_key(self, plan: TransferPlan) -> list[bytes]:
         return _list_payloads(
@@ -83,13 +83,13 @@ class Forger:
 
     def _tag_with_held_keys(self, plan: TransferPlan) -> list[bytes]:
         """The stolen collar itself is left out, because its own key does authorize a fence for it."""
-        key = self._stream.choice((self._key, self.membership.group.key))
+        key = self._random_generator.choice((self._key, self.membership.group.key))
         indices = set(range(MAX_TAGGED_MEMBER_COUNT)) - {self.membership.member_index}
         return _list_payloads(build_tagged_message(dict.fromkeys(indices, (key, self._dev_eui)), plan))
 
     def _reuse_signature(self, plan: TransferPlan) -> list[bytes]:
         """Keep a real signature or real tags, and change the body, the version or the members."""
-        message = self._stream.choice(self._heard_messages)
+        message = self._random_generator.choice(self._heard_messages)
         changed_messages = [
             message._replace(
                 body=plan.encoded, is_raw=False, version=message.version or plan.transfer.version
@@ -99,17 +99,17 @@ class Forger:
         ]
         if not message.has_tags:
             changed_messages.append(message._replace(member_bitmap=_ALL_MEMBERS))
-        return _list_payloads(encode_message(self._stream.choice(changed_messages)))
+        return _list_payloads(encode_message(self._random_generator.choice(changed_messages)))
 
     def _replay_message(self, _: TransferPlan) -> list[bytes]:
         """The message can be an outdated fence."""
-        return _list_payloads(encode_message(self._stream.choice(self._heard_messages)))
+        return _list_payloads(encode_message(self._random_generator.choice(self._heard_messages)))
 
     def _poison_transfer(self, _: TransferPlan) -> list[bytes]:
         """Add a random fragment to the backend's latest message, under an index that no member holds."""
         frame = next(iter(self._heard_frames.values()))
         index = max(set(range(FRAGMENT_INDEX_COUNT)).difference(self._heard_frames), default=0)
-        data = self._stream.randbytes(len(frame.data))
+        data = self._random_generator.randbytes(len(frame.data))
         return [encode_group_frame(frame._replace(fragment_index=index, data=data))]
 
     def _poison_finished_id(self, plan: TransferPlan) -> list[bytes]:

@@ -50,9 +50,9 @@ class Gateway:
         return time_s + compute_elapsed_s(self.read_counter(time_s), counter) / self._counter_rate
 
     def _reset_counter(self) -> None:
-        stream = create_stream(self.restart_count, "counter", self.layout.eui)
-        self._counter_origin = stream.randbytes(4)
-        self._counter_rate = 1 + stream.uniform(-_MAX_COUNTER_DRIFT, _MAX_COUNTER_DRIFT)
+        random_generator = create_stream(self.restart_count, "counter", self.layout.eui)
+        self._counter_origin = random_generator.randbytes(4)
+        self._counter_rate = 1 + random_generator.uniform(-_MAX_COUNTER_DRIFT, _MAX_COUNTER_DRIFT)
 
     def acquire_demodulator(self, start_s: float, end_s: float) -> bool:
         if self._demodulator_release_times_s[0] > start_s:

@@ -15,11 +15,13 @@ HANDOVER_FIX_INTERVAL_S = 60.0  # Otherwise the simulator takes one fix per repo
 
 
 class GpsReceiver:
-    def __init__(self, context: CellContext, collar: Collar, animal: Animal, stream: Random) -> None:
+    def __init__(
+        self, context: CellContext, collar: Collar, animal: Animal, random_generator: Random
+    ) -> None:
         self._context = context
         self._collar = collar
         self._animal = animal
-        self._stream = stream
+        self._random_generator = random_generator
         self._error_m = context.scenario.collar.gps_error_m
         self._estimated_error_m = min(max(ceil(sqrt(2) * self._error_m), MIN_FIX_ERROR_M), MAX_FIX_ERROR_M)
         self._counts = context.rollout.handovers
@@ -35,7 +37,7 @@ class GpsReceiver:
         self._was_contained = enforcer.containment is Containment.CONTAINED
         if not self._error_m:
             return self._animal.point
-        x, y = (self._stream.gauss(value, self._error_m) for value in self._animal.position)
+        x, y = (self._random_generator.gauss(value, self._error_m) for value in self._animal.position)
         return self._context.layout.projection.to_point((x, y))
 
     def take_handover_fixes(self, until_s: float) -> None:

@@ -34,9 +34,9 @@ class GroupMember:
         self._context = context
         self._settings = context.scenario.collar
         self._firmware = firmware
-        self._stream = context.clock_stream
-        self._drift_rate = 1e-6 * self._settings.clock_drift_ppm * self._stream.uniform(-1, 1)
-        self._sync_phase_s = self._stream.uniform(0, self._settings.clock_sync_interval_s)
+        self._random_generator = context.clock_generator
+        self._drift_rate = 1e-6 * self._settings.clock_drift_ppm * self._random_generator.uniform(-1, 1)
+        self._sync_phase_s = self._random_generator.uniform(0, self._settings.clock_sync_interval_s)
 
     @property
     def group(self) -> Group | None:
@@ -80,7 +80,10 @@ class GroupMember:
     def _draw_clock_error(self, time_s: float) -> float:
         interval_s = self._settings.clock_sync_interval_s
         unsynchronized_s = (time_s - self._sync_phase_s) % interval_s if interval_s else 0.0
-        return self._stream.uniform(0, self._settings.clock_error_s) + self._drift_rate * unsynchronized_s
+        return (
+            self._random_generator.uniform(0, self._settings.clock_error_s)
+            + self._drift_rate * unsynchronized_s
+        )
 
 
 def get_group_channel(group: Group, region: Region) -> Channel:

@@ -129,8 +129,8 @@ def build_layout(scenario: Scenario, cell_indexes: Container[int] | None = None)
     """
     fleet = scenario.fleet
     ranch_ids = fleet.list_ranch_ids()
-    size_stream = create_stream(scenario.seed, "ranch_sizes")
-    weights = [size_stream.lognormvariate(0, fleet.ranch_size_sigma) for _ in ranch_ids]
+    size_generator = create_stream(scenario.seed, "ranch_sizes")
+    weights = [size_generator.lognormvariate(0, fleet.ranch_size_sigma) for _ in ranch_ids]
     collar_counts = apportion_count(fleet.collar_count, weights)
     is_proportional = fleet.gateway_allocation == "proportional"
     gateway_counts = apportion_count(
@@ -151,16 +151,18 @@ def build_layout(scenario: Scenario, cell_indexes: Container[int] | None = None)
                 _RanchBuilder(scenario, index + 1, ranch_ids[index], gateway_counts[index], defects[index])
                 for index in indexes
             ]
-            stream = create_stream(scenario.seed, "cell", indexes[0])
-            cells.append(_build_cell(cell_index, builders, sites.get(indexes[0]) or _draw_site(stream)))
+            random_generator = create_stream(scenario.seed, "cell", indexes[0])
+            cells.append(
+                _build_cell(cell_index, builders, sites.get(indexes[0]) or _draw_site(random_generator))
+            )
     return cells
 
 
-def _draw_site(stream: Random) -> tuple[str, Projection]:
-    area_name, longitude, latitude, max_offset = stream.choice(GRAZING_AREAS)
+def _draw_site(random_generator: Random) -> tuple[str, Projection]:
+    area_name, longitude, latitude, max_offset = random_generator.choice(GRAZING_AREAS)
     return area_name, Projection.from_degrees(
-        longitude + stream.uniform(-max_offset, max_offset),
-        latitude + stream.uniform(-max_offset, max_offset),
+        longitude + random_generator.uniform(-max_offset, max_offset),
+        latitude + random_generator.uniform(-max_offset, max_offset),
     )
 
 
@@ -201,9 +203,9 @@ def apportion_count(total: int, weights: Sequence[float]) -> list[int]:
     return counts
 
 
-def draw_disc_position(center: Position, radius_m: float, stream: Random) -> Position:
-    distance_m = radius_m * sqrt(stream.random())
-    angle = stream.uniform(0, tau)
+def draw_disc_position(center: Position, radius_m: float, random_generator: Random) -> Position:
+    distance_m = radius_m * sqrt(random_generator.random())
+    angle = random_generator.uniform(0, tau)
     return center[0] + distance_m * cos(angle), center[1] + distance_m * sin(angle)
 
 
@@ -255,10 +257,10 @@ class _RanchBuilder:
         self._ranch_id = ranch_id
         self._gateway_count = gateway_count
         self._defects = defects
-        self._stream = create_stream(scenario.seed, "ranch", ranch_id)
-        self._gps_stream = create_stream(scenario.seed, "gateway_gps", ranch_id)
-        self._time_stream = create_stream(scenario.seed, "gateway_time", ranch_id)
-        self._regrouping_stream = create_stream(scenario.seed, "regrouping", ranch_id)
+        self._random_generator = create_stream(scenario.seed, "ranch", ranch_id)
+        self._gps_generator = create_stream(scenario.seed, "gateway_gps", ranch_id)
+        self._time_generator = create_stream(scenario.seed, "gateway_time", ranch_id)
+        self._regrouping_generator = create_stream(scenario.seed, "regrouping", ranch_id)
         self._server = scenario.select_network(scenario.get_network_id(ranch_id)).network_server
         self._replacements: list[Replacement] = []
 
@@ -277,7 +279,7 @@ class _RanchBuilder:
                 self._format_eui(_UNREGISTERED_PREFIX, serial),
                 animal_id="",
                 position=self._draw_ranch_position(west_m),
-                first_uplink_s=self._stream.uniform(0, self._idle_interval_s) - self._warmup_s,
+                first_uplink_s=self._random_generator.uniform(0, self._idle_interval_s) - self._warmup_s,
             )
             for serial in range(self._fleet.unregistered_devices_per_ranch)
         ]
@@ -298,14 +300,14 @@ class _RanchBuilder:
 
     def _draw_former_herds(self, herd: HerdLayout, herds: list[HerdLayout]) -> HerdLayout:
         """Let a share of the collars come from the nearest other herd."""
-        stream = self._regrouping_stream
+        random_generator = self._regrouping_generator
         other_herds = (other for other in herds if other is not herd)
         neighbour = min(other_herds, key=lambda other: dist(herd.center, other.center), default=None)
         if neighbour is None:
             return herd
         collars = [
             structs.replace(collar, former_herd_id=neighbour.herd_id)
-            if draw_event(stream, self._fleet.regrouped_fraction)
+            if draw_event(random_generator, self._fleet.regrouped_fraction)
             else collar
             for collar in herd.collars
         ]
@@ -328,14 +330,14 @@ class _RanchBuilder:
         return [structs.replace(herd, collars=herd.collars[::2]), new_herd] if moved_dev_euis else [herd]
 
     def _build_collar(self, serial: int, herd_id: str, center: Position) -> CollarLayout:
-        stream = self._stream
+        random_generator = self._random_generator
         defect = self._defects[serial]
-        fault_time_s = stream.uniform(0, self._fault_period_s)
+        fault_time_s = random_generator.uniform(0, self._fault_period_s)
         collar = CollarLayout(
             self._format_eui(_COLLAR_PREFIX, serial),
             animal_id=f"{self._number}-{serial + 1:04}",
-            position=draw_disc_position(center, self._fleet.herd_radius_m, stream),
-            first_uplink_s=stream.uniform(0, self._idle_interval_s) - self._warmup_s,
+            position=draw_disc_position(center, self._fleet.herd_radius_m, random_generator),
+            first_uplink_s=random_generator.uniform(0, self._idle_interval_s) - self._warmup_s,
             silent_from_s=fault_time_s if defect in ("silent", "replaced") else inf,
             is_deaf=defect == "deaf",
             storage_loss_at_s=fault_time_s if defect == "storage_loss" else inf,
@@ -377,15 +379,19 @@ class _RanchBuilder:
 
     def _draw_gps_time_error(self) -> float | None:
         """A time that is derived from the server's is wrong by half the asymmetry of one round trip."""
-        stream, server = self._time_stream, self._server
-        if self._gps_stream.random() < server.gateway_gps_fraction:
+        random_generator, server = self._time_generator, self._server
+        if self._gps_generator.random() < server.gateway_gps_fraction:
             return 0.0
-        if not draw_event(stream, server.derived_gps_time_fraction):
+        if not draw_event(random_generator, server.derived_gps_time_fraction):
             return None
-        return server.backhaul_jitter_s * (stream.expovariate(1) - stream.expovariate(1)) / 2
+        return (
+            server.backhaul_jitter_s * (random_generator.expovariate(1) - random_generator.expovariate(1)) / 2
+        )
 
     def _draw_ranch_position(self, west_m: float) -> Position:
-        return west_m + self.side_m * self._stream.random(), self.side_m * (self._stream.random() - 0.5)
+        return west_m + self.side_m * self._random_generator.random(), self.side_m * (
+            self._random_generator.random() - 0.5
+        )
 
     def _format_eui(self, prefix: str, serial: int) -> str:
         return f"{prefix}{self._number:04X}{serial:08X}"

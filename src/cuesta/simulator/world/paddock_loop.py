@@ -35,11 +35,11 @@ class Paddock(Struct, frozen=True):
 
 
 def draw_loop(
-    wave: EditWave, start: Position, ranch_center: Position, projection: Projection, stream: Random
+    wave: EditWave, start: Position, ranch_center: Position, projection: Projection, random_generator: Random
 ) -> tuple[Paddock, ...]:
     """The first paddock surrounds `start`, and the loop extends towards `ranch_center`."""
     disc_radii_m = [
-        max(OPENING_WIDTH_M, RELATIVE_RADIUS_RANGE[1] * sqrt(draw_area_m2(wave, stream) / pi))
+        max(OPENING_WIDTH_M, RELATIVE_RADIUS_RANGE[1] * sqrt(draw_area_m2(wave, random_generator) / pi))
         for _ in range(max(MIN_SECTOR_COUNT, wave.paddock_count))
     ]
     loop_radius_m = _solve_loop_radius_m(disc_radii_m)
@@ -59,7 +59,9 @@ def draw_loop(
     for index, radius_m in enumerate(disc_radii_m[: wave.paddock_count]):
         center = origin + rotation * directions[index] * complex(loop_radius_m, radius_m)
         exit_ends = openings[(index + 1) % len(openings)]
-        ring = _draw_ring(wave, center, radius_m, [openings[index], exit_ends[::-1]], projection, stream)
+        ring = _draw_ring(
+            wave, center, radius_m, [openings[index], exit_ends[::-1]], projection, random_generator
+        )
         paddocks.append(Paddock(ring, _to_position(center), _to_position(sum(exit_ends) / 2)))
     return tuple(paddocks)
 
@@ -85,15 +87,18 @@ def _draw_ring(
     disc_radius_m: float,
     openings: list[list[complex]],
     projection: Projection,
-    stream: Random,
+    random_generator: Random,
 ) -> Ring:
     """Each of `openings` has its two ends in counterclockwise order around `center`."""
-    corner_count = max(MIN_CORNER_COUNT, stream.randint(*wave.corner_count))
+    corner_count = max(MIN_CORNER_COUNT, random_generator.randint(*wave.corner_count))
     mean_radius_m = disc_radius_m / RELATIVE_RADIUS_RANGE[1]
     while True:
         corners = [end for ends in openings for end in ends]
         while len(corners) < corner_count:
-            offset = rect(mean_radius_m * stream.uniform(*RELATIVE_RADIUS_RANGE), stream.uniform(0, tau))
+            offset = rect(
+                mean_radius_m * random_generator.uniform(*RELATIVE_RADIUS_RANGE),
+                random_generator.uniform(0, tau),
+            )
             if not any(
                 0 <= phase(offset / (first - center)) <= phase((second - center) / (first - center))
                 for first, second in openings

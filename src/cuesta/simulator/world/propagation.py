@@ -26,16 +26,16 @@ def compute_loss_transitions(radio: RadioSettings) -> tuple[float, float]:
 class BurstLoss:
     """A two-state Gilbert chain per link, which takes one step per frame and loses it in the bad state."""
 
-    __slots__ = ("_entry_probability", "_persistence_probability", "_states", "_stream")
+    __slots__ = ("_entry_probability", "_persistence_probability", "_random_generator", "_states")
 
-    def __init__(self, radio: RadioSettings, link_count: int, stream: Random) -> None:
+    def __init__(self, radio: RadioSettings, link_count: int, random_generator: Random) -> None:
         self._entry_probability, self._persistence_probability = compute_loss_transitions(radio)
-        self._stream = stream
-        self._states = [stream.random() < radio.frame_loss_probability for _ in range(link_count)]
+        self._random_generator = random_generator
+        self._states = [random_generator.random() < radio.frame_loss_probability for _ in range(link_count)]
 
     def draw_loss(self, link_index: int) -> bool:
         probability = self._persistence_probability if self._states[link_index] else self._entry_probability
-        is_lost = self._states[link_index] = self._stream.random() < probability
+        is_lost = self._states[link_index] = self._random_generator.random() < probability
         return is_lost
 
 
@@ -48,14 +48,14 @@ class Links:
         position: Position,
         gateway_positions: list[Position],
         shadowing_db: list[float],
-        stream: Random,
+        random_generator: Random,
     ) -> None:
         self._radio = radio
         self._gateway_positions = gateway_positions
         self._shadowing_db = shadowing_db
-        self._stream = stream
-        self.uplink_loss = BurstLoss(radio, len(gateway_positions), stream)
-        self.downlink_loss = BurstLoss(radio, len(gateway_positions), stream)
+        self._random_generator = random_generator
+        self.uplink_loss = BurstLoss(radio, len(gateway_positions), random_generator)
+        self.downlink_loss = BurstLoss(radio, len(gateway_positions), random_generator)
         self.set_position(position)
 
     def set_position(self, position: Position) -> None:
@@ -77,4 +77,4 @@ class Links:
         )
 
     def _draw_faded_power_dbm(self, mean_dbm: float) -> float:
-        return mean_dbm + self._stream.gauss(0, self._radio.fading_sigma_db)
+        return mean_dbm + self._random_generator.gauss(0, self._radio.fading_sigma_db)

@@ -142,19 +142,25 @@ class RadioNetwork:
         radio = self._context.scenario.radio
         positions = [gateway.layout.position for gateway in gateways]
         # Each gateway has its own stream, so that an extra gateway leaves the other links unchanged.
-        shadowing_streams = [context.create_stream("shadowing", gateway_id) for gateway_id in self.gateways]
-        channel_stream, collar_stream = context.create_stream("channel"), context.create_stream("collars")
+        shadowing_generators = [
+            context.create_stream("shadowing", gateway_id) for gateway_id in self.gateways
+        ]
+        channel_generator, collar_generator = (
+            context.create_stream("channel"),
+            context.create_stream("collars"),
+        )
         selector = DataRateSelector(context, gateways)
         devices = {}
         for ranch in context.layout.ranches:
             for layout in ranch.list_devices():
                 shadowing_db = layout.shadowing_db or [
-                    stream.gauss(0, radio.shadowing_sigma_db) for stream in shadowing_streams
+                    random_generator.gauss(0, radio.shadowing_sigma_db)
+                    for random_generator in shadowing_generators
                 ]
-                links = Links(radio, layout.position, positions, shadowing_db, channel_stream)
+                links = Links(radio, layout.position, positions, shadowing_db, channel_generator)
                 mac = create_mac(layout.dev_eui)
                 devices[layout.dev_eui] = EndDevice(
-                    context, layout, mac, links, selector, collar_stream, self._start_uplink
+                    context, layout, mac, links, selector, collar_generator, self._start_uplink
                 )
         return devices
 

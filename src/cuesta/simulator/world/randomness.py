@@ -8,11 +8,11 @@ def create_stream(seed: int, *labels: str | int) -> Random:
     return Random("/".join(map(str, (seed, *labels))))
 
 
-def draw_event(stream: Random, probability: float) -> bool:
+def draw_event(random_generator: Random, probability: float) -> bool:
     """Return True with `probability`. A probability of 0 leaves the stream unchanged."""
-    return probability > 0 and stream.random() < probability
+    return probability > 0 and random_generator.random() < probability
 
 
-def draw_uuid(stream: Random) -> str:
-    digits = f"{stream.getrandbits(120):030x}"
+def draw_uuid(random_generator: Random) -> str:
+    digits = f"{random_generator.getrandbits(120):030x}"
     return f"{digits[:8]}-{digits[8:12]}-4{digits[12:15]}-8{digits[15:18]}-{digits[18:]}"

@@ -44,7 +44,7 @@ class StolenCopy:
         self._key = key
         self._animal = animal
         self._transmit_frame = transmit_frame
-        self._stream = context.create_stream("stolen", original.dev_eui)
+        self._random_generator = context.create_stream("stolen", original.dev_eui)
         self._forger: Forger | None = None
         self._payloads: list[bytes] = []  # The rest of the present attack.
         self._windows: tuple[GroupWindow, ...] = ()
@@ -67,7 +67,7 @@ class StolenCopy:
         """The copy keeps its last membership if the original loses or leaves it."""
         membership = self._original.membership
         if membership and (self._forger is None or membership != self._forger.membership):
-            self._forger = Forger(self._original.dev_eui, self._key, membership, self._stream)
+            self._forger = Forger(self._original.dev_eui, self._key, membership, self._random_generator)
         if (forger := self._forger) is None:
             retry_s = earliest_s + ROUND_MS / 1000
             self._event_id = self._events.schedule(retry_s, self._schedule_round, retry_s)
@@ -78,10 +78,10 @@ class StolenCopy:
         self._event_id = self._events.schedule(start_s, self._run_round, forger, round_index)
 
     def _run_round(self, forger: Forger, round_index: int) -> None:
-        stream, flash = self._stream, self._original.flash
+        random_generator, flash = self._random_generator, self._original.flash
         if round_index % ROUNDS_PER_CYCLE == 0:  # Idle members listen only now, so an attack starts here.
             self._payloads = []
-        if not self._payloads and not draw_event(stream, _LISTENING_PROBABILITY):
+        if not self._payloads and not draw_event(random_generator, _LISTENING_PROBABILITY):
             self._payloads = forger.draw_attack((flash.stored or flash.active).version, self._animal.point)
         self._windows = forger.membership.group.list_windows(round_index)
         if self._payloads:
@@ -94,7 +94,7 @@ class StolenCopy:
     def _transmit_payload(self, forger: Forger, window: GroupWindow, payload: bytes) -> None:
         """The highest frame counter would make a stack that keeps its session reject the backend's frames."""
         group = forger.membership.group
-        is_exhausted = draw_event(self._stream, _EXHAUSTED_COUNTER_PROBABILITY)
+        is_exhausted = draw_event(self._random_generator, _EXHAUSTED_COUNTER_PROBABILITY)
         frame_counter = COUNTER_MODULUS - 1 if is_exhausted else window.frame_counters[-1]
         nonce = FrameNonce(group.address, frame_counter, is_downlink=True)
         network_key, application_key = group.derive_session_keys(window.session_period)

@@ -27,7 +27,9 @@ async def fetch_animal_states(
     connection: Connection, reports: Collection[AnimalReport]
 ) -> dict[AnimalReport, AnimalState | None]:
     """An earlier version has the due fence too if that fence was assigned again."""
-    pairs = {each: (each.ranch_id, each.facts.reported_version, each.due_version) for each in reports}
+    pairs = {
+        report: (report.ranch_id, report.facts.reported_version, report.due_version) for report in reports
+    }
     unequal = {pair for pair in pairs.values() if pair[1] and pair[1] != pair[2]}
     rows = await connection.fetch(_SELECT_EQUAL_FENCES, *zip(*unequal, strict=True)) if unequal else []
     same_fences = set(map(tuple, rows))

@@ -28,7 +28,7 @@ async def list_collar_keys(
     """Return the present and then the former keys of each collar that the ranch has had, in DevEUI order."""
     rows = await ranch.connection.fetch(_SELECT_KEYS, ranch.ranch_id, after, limit)
     return {
-        dev_eui: [resolve_key(each, fleet_key, dev_eui) for each in (key, *(former_keys or ()))]
+        dev_eui: [resolve_key(stored_key, fleet_key, dev_eui) for stored_key in (key, *(former_keys or ()))]
         async for batch in iterate_batches(rows)
         for dev_eui, key, former_keys in batch
     }
@@ -40,7 +40,7 @@ async def log_key_export(database: Database, ranch_id: str, author: str, dev_eui
         query = "SELECT ranch_id, count(*) FROM collars WHERE dev_eui = ANY ($1) GROUP BY ranch_id"
         counts = {row["ranch_id"]: row["count"] for row in await connection.fetch(query, dev_euis)}
         entries = [
-            NewEntry(each, author, "keys_exported", each, {"count": count})
-            for each, count in (counts | {ranch_id: len(dev_euis)}).items()
+            NewEntry(exported_ranch_id, author, "keys_exported", exported_ranch_id, {"count": count})
+            for exported_ranch_id, count in (counts | {ranch_id: len(dev_euis)}).items()
         ]
         await append_entries(connection, entries)

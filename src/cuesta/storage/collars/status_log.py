@@ -43,7 +43,9 @@ def encode_batch(contacts: Iterable[Contact]) -> bytes:
     dev_euis = defaultdict(list)
     for contact in contacts:
         dev_euis[contact.ranch_id].append(contact.dev_eui)
-    return msgspec.msgpack.encode({ranch_id: ",".join(each) for ranch_id, each in dev_euis.items()})
+    return msgspec.msgpack.encode(
+        {ranch_id: ",".join(ranch_dev_euis) for ranch_id, ranch_dev_euis in dev_euis.items()}
+    )
 
 
 async def read_entries(

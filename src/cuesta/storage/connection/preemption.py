@@ -58,7 +58,9 @@ async def preempt_blockers(
     primary: Primary, connection: Connection, priority: Priority
 ) -> AsyncIterator[None]:
     """Abort the transactions that yield to `priority` and block `connection`, directly or not."""
-    if not (names := [f"cuesta {each}" for each in _ABORTED_PRIORITIES.get(priority, ())]):
+    if not (
+        names := [f"cuesta {aborted_priority}" for aborted_priority in _ABORTED_PRIORITIES.get(priority, ())]
+    ):
         yield
         return
     task = asyncio.create_task(_terminate_periodically(primary, connection.get_server_pid(), names))

@@ -39,7 +39,7 @@ async def publish_first_contacts(database: Database, dev_euis: Mapping[str, Coll
     """Return the ranch ids, of the keys of `dev_euis`, that were skipped because they are locked."""
     async with database.write(reuses_plans=True) as connection:
         [(revised_ids, existing_ids)] = await connection.fetch(
-            _PUBLISH_CONTACTS, list(dev_euis), [",".join(sorted(each)) for each in dev_euis.values()]
+            _PUBLISH_CONTACTS, list(dev_euis), [",".join(sorted(dev_eui)) for dev_eui in dev_euis.values()]
         )
         get_changed_ranch_ids(connection).update(revised_ids)
     return set(existing_ids).difference(revised_ids)

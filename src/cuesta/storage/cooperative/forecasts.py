@@ -48,9 +48,11 @@ async def fetch_herd_facts(ranch: RanchSnapshot) -> list[HerdFacts]:
     )
     keys = {(ranch.ranch_id, version) for row in rows for version in row["versions"]}
     assignments = (await fetch_assignments(ranch.connection, keys)).values()
-    fences = {each.version: each.fence for each in assignments if each.fence.rings}
+    fences = {assignment.version: assignment.fence for assignment in assignments if assignment.fence.rings}
     return [
-        HerdFacts._make([*values, tuple(dict.fromkeys(fences[each] for each in versions if each in fences))])
+        HerdFacts._make(
+            [*values, tuple(dict.fromkeys(fences[version] for version in versions if version in fences))]
+        )
         for *values, versions in rows
     ]
 

@@ -169,7 +169,9 @@ async def _list_rollouts(
         row = rows_by_edit[edit_id]
         overdue_at = row["due_at"] or 0  # It is NULL once the collars have been announced as overdue.
         is_blocked = any(blocked_dev_euis.intersection(group.dev_euis) for group in groups)
-        completion_time = max(filter(None, (estimate_completion(each.version) for each in groups)), default=0)
+        completion_time = max(
+            filter(None, (estimate_completion(group.version) for group in groups)), default=0
+        )
         rollout = _Rollout(
             edit_id=edit_id,
             herd_id=herd_id,
@@ -199,7 +201,7 @@ async def _announce_delays(
         else:
             query = "UPDATE rollouts SET is_delay_announced = true WHERE edit_id = $1"
             await connection.execute(query, edit_id)
-        await append_events(connection, [_build_delay_event(ranch_id, each, now) for each in rollouts])
+        await append_events(connection, [_build_delay_event(ranch_id, rollout, now) for rollout in rollouts])
 
 
 def _build_delay_event(ranch_id: str, rollout: _Rollout, now: float) -> NewEvent:

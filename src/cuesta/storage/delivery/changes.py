@@ -106,7 +106,7 @@ async def load_ranch(
     collars = await loader.build_records()
     removed = set(ranch["departed"]).union(loader.retired_dev_euis)
     if removed:
-        removed.difference_update(each.dev_eui for each in collars)
+        removed.difference_update(collar.dev_eui for collar in collars)
     return RanchChanges(
         ranch["revision"],
         ranch["is_complete"],

@@ -209,7 +209,7 @@ class RecordLoader:
         completed = {}
         for dev_eui, possible_versions in possible.items():
             profile = profiles[dev_eui]
-            versions = {each.version for each in possible_versions}
+            versions = {version.version for version in possible_versions}
             versions.difference_update(self._plans[profile.cohort_id].versions)
             completed[profile] = selections[profile]._replace(superseded=tuple(sorted(versions)))
         return completed
@@ -295,7 +295,9 @@ def _list_start_times(
     assignments: Mapping[int, Assignment], versions: _Versions, last_version: int
 ) -> list[tuple[Fence, int]]:
     """Return each fence that `versions` up to `last_version` have only scheduled, with its earliest time."""
-    moves = [assignments[each] for each in versions if each <= last_version and each in assignments]
+    moves = [
+        assignments[version] for version in versions if version <= last_version and version in assignments
+    ]
     moves.sort(key=lambda move: move.activate_at or 0, reverse=True)
     return [each for each in {move.fence: move.activate_at or 0 for move in moves}.items() if each[1]]
 

@@ -114,11 +114,11 @@ async def _check_batch(database: Database, ranch_id: str, now: float, checked_ed
             await lock_ranch(connection, ranch_id, now)
         ranch = RanchSnapshot(connection, ranch_id, now, plan_time)
         candidates = await connection.fetch(_SELECT_ROLLOUTS, ranch_id, now, BATCH_SIZE, checked_edit_ids)
-        totals = list(accumulate(each["collar_count"] for each in candidates))
+        totals = list(accumulate(candidate["collar_count"] for candidate in candidates))
         rows = candidates[: max(bisect_right(totals, BATCH_COLLAR_COUNT), 1)]
-        checked_edit_ids.update(each["edit_id"] for each in rows)
+        checked_edit_ids.update(row["edit_id"] for row in rows)
         events = await _update_rollouts(ranch, rows)
-        if any(each["is_scheduled"] for each in rows) and (versions := await find_slow_clocks(ranch)):
+        if any(row["is_scheduled"] for row in rows) and (versions := await find_slow_clocks(ranch)):
             await set_plan_reuse(connection, False)
             await record_wrong_clocks(await lock_ranch(connection, ranch_id, now), versions)
         await append_events(connection, events + await find_ready_herds(ranch))
@@ -146,7 +146,9 @@ async def _update_rollouts(ranch: RanchSnapshot, rows: Sequence[Record]) -> list
         if is_overdue := due_at is not None and due_at <= now:
             dev_euis = sorted(dev_eui for group in waiting if group.is_due for dev_eui in group.dev_euis)
             details = {"is_removal": is_removal}
-            events += [NewEvent(ranch_id, "collar_overdue", now, each, edit_id, details) for each in dev_euis]
+            events += [
+                NewEvent(ranch_id, "collar_overdue", now, dev_eui, edit_id, details) for dev_eui in dev_euis
+            ]
         recheck_at = now + RECHECK_INTERVAL_S if is_scheduled else inf
         updates.append((edit_id, None if is_overdue else due_at, recheck_at))
     if closed_ids:

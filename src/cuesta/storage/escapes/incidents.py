@@ -106,12 +106,12 @@ async def record_delayed_unfenced_periods(
     rows = [
         {
             "dev_eui": dev_eui,
-            "started_at": each.reported_at,
-            "version": each.version,
-            "position": each.position,
+            "started_at": report.reported_at,
+            "version": report.version,
+            "position": report.position,
         }
         for dev_eui in reports
-        for each in filter(is_delayed_walk, reports[dev_eui])
+        for report in filter(is_delayed_walk, reports[dev_eui])
     ]
     if rows:
         await connection.execute(_RECORD_DELAYED_PERIODS, rows)

@@ -127,8 +127,8 @@ class Epoch(NamedTuple):
 async def record_overtaken_contacts(database: Database, contacts: Sequence[Contact]) -> None:
     """Call after writing a backlog. An isolated owner has one although its successor left no gap."""
     rows = [
-        (each.ranch_id, each.dev_eui, each.seen_at, each.containment, each.reported_version)
-        for each in contacts
+        (contact.ranch_id, contact.dev_eui, contact.seen_at, contact.containment, contact.reported_version)
+        for contact in contacts
     ]
     async with database.write() as connection:
         await connection.execute(_RECORD_OVERTAKEN_CONTACTS, *zip(*rows, strict=True))

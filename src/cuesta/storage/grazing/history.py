@@ -67,7 +67,7 @@ class GrazingHistory:
         for stay, own_id, matched_at in matches:
             for paddock_id in {own_id} | matcher.list_grazed_paddocks(stay.land.fence, matched_at):
                 spans[paddock_id].append(Span(stay.started_at, stay.ended_at))
-        return {paddock_id: join_spans(each) for paddock_id, each in spans.items()}
+        return {paddock_id: join_spans(paddock_spans) for paddock_id, paddock_spans in spans.items()}
 
     def check_ids(self, paddock_id: str | None, herd_id: str | None = None) -> None:
         """Raise `NotFoundError` for an id that no record can have."""

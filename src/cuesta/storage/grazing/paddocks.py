@@ -25,8 +25,12 @@ async def keep_former_outlines(
     ranch: LockedRanch, saved: Sequence[FeatureRecord], deleted_keys: Sequence[FeatureKey]
 ) -> None:
     """Call this before the map changes."""
-    rows: list[dict[str, Any]] = [{"id": each.feature_id} for each in deleted_keys if each.kind == "paddock"]
-    rows += ({"id": each.id, "geometry": each.geometry} for each in saved if each.kind == "paddock")
+    rows: list[dict[str, Any]] = [
+        {"id": deleted_key.feature_id} for deleted_key in deleted_keys if deleted_key.kind == "paddock"
+    ]
+    rows += (
+        {"id": feature.id, "geometry": feature.geometry} for feature in saved if feature.kind == "paddock"
+    )
     if rows:
         await ranch.connection.execute(_INSERT_FORMER_PADDOCKS, ranch.ranch_id, ranch.plan_time, rows)
 

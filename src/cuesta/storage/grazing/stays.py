@@ -77,7 +77,9 @@ async def _derive_stays(ranch: RanchSnapshot, span: Span) -> list[Stay]:
     edits = await connection.fetch(_SELECT_EDITS, list({row["edit_id"] for row in versions}))
     timelines = await compute_in_transaction(connection, _build_timelines, versions, edits)
     unreceived = set()
-    if undone := [(key, each) for key, steps in timelines.items() for each in _list_undone_versions(steps)]:
+    if undone := [
+        (key, version) for key, steps in timelines.items() for version in _list_undone_versions(steps)
+    ]:
         rows = await connection.fetch(_SELECT_UNRECEIVED_VERSIONS, *zip(*undone, strict=True))
         unreceived = {(row[0], row[1]) for row in rows}
     return await compute_in_transaction(connection, _build_stays, memberships, timelines, unreceived, span)
@@ -95,11 +97,11 @@ def _build_timelines(version_rows: Sequence[Record], edit_rows: Sequence[Record]
         versions[cohort_id].append(CohortVersion(*values))
     return {
         cohort_id: sorted(
-            _Step(each.due_from, each.version, *contents[each.edit_id])
-            for each in list_intervals(
+            _Step(interval.due_from, interval.version, *contents[interval.edit_id])
+            for interval in list_intervals(
                 [Membership(cohort_id, 0, MAX_VERSION, 0, math.inf)], versions
             ).values()
-            if each.due_from < each.due_until
+            if interval.due_from < interval.due_until
         )
         for cohort_id in versions
     }
@@ -133,7 +135,7 @@ def _build_stays(
     for (cohort_id, herd_key), changes in count_changes.items():
         steps = timelines.get(cohort_id, ())
         lands = {
-            each.due_from: each.land for each in steps if (cohort_id, each.version) not in skipped_versions
+            step.due_from: step.land for step in steps if (cohort_id, step.version) not in skipped_versions
         }
         stays += iterate_stays(herd_key, changes, lands, span)
     return stays

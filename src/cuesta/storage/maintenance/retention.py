@@ -278,7 +278,7 @@ async def _prune_edits(ranch: LockedRanch, cutoff: float) -> int:
     state = await load_plans(ranch, with_collars=False)
     moves: list[Move] = []
     for timeline in [herd.moves for herd in state.herds.values()] + [
-        each.individual_moves for each in state.cohorts
+        cohort.individual_moves for cohort in state.cohorts
     ]:
         due_moves = list_due_moves(timeline, state.now)
         indexes = [index for index, move in enumerate(due_moves) if not move.release_id and not move.transit]

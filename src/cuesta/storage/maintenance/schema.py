@@ -61,7 +61,11 @@ def find_min_schema_number(migration_ids: Iterable[str]) -> float:
 
 def compute_compatibility_digest() -> str:
     """Return a value that is equal for all releases whose nodes can run together."""
-    ids = [each for each in list_migration_ids() if not _COMPATIBILITY_PATTERN.search(each)]
+    ids = [
+        migration_id
+        for migration_id in list_migration_ids()
+        if not _COMPATIBILITY_PATTERN.search(migration_id)
+    ]
     return f"{crc32(' '.join(ids).encode()):08x}"
 
 

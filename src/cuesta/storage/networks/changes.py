@@ -96,7 +96,7 @@ async def _change_network(
     check_stored(network_id)
     async with database.write() as connection:
         await connection.execute("SELECT FROM installation FOR NO KEY UPDATE")
-        networks = {each.network_id: each for each in await fetch_networks(connection, fleet_key)}
+        networks = {network.network_id: network for network in await fetch_networks(connection, fleet_key)}
         if not await claim_request(connection, attempt):
             return networks
         apply_change(networks)

@@ -77,17 +77,21 @@ async def upsert_rows(
             ranch.ranch_id,
             ranch.now,
             ranch.revision,
-            [each.dev_eui for each in batch if each.animal_id == ""],
+            [collar.dev_eui for collar in batch if collar.animal_id == ""],
             batch,
-            {each.dev_eui: animal_keys[each.dev_eui] for each in batch if each.dev_eui in animal_keys},
+            {
+                collar.dev_eui: animal_keys[collar.dev_eui]
+                for collar in batch
+                if collar.dev_eui in animal_keys
+            },
         )
         if len(rows) < len(batch):
-            dev_eui = min({each.dev_eui for each in batch} - {row["dev_eui"] for row in rows})
+            dev_eui = min({collar.dev_eui for collar in batch} - {row["dev_eui"] for row in rows})
             departures = await ranch.connection.fetch(
                 """SELECT dev_eui FROM departures d JOIN collars c USING (dev_eui)
                 WHERE d.ranch_id = $1 AND c.ranch_id <> $1 AND dev_eui = ANY ($2)""",
                 ranch.ranch_id,
-                [each.dev_eui for each in ordered],
+                [collar.dev_eui for collar in ordered],
             )
             raise ConflictError(
                 f"collar {dev_eui} belongs to another ranch; an administrator can transfer it",

@@ -98,7 +98,7 @@ async def skip_foreign_versions(
             before = await load_collar_plans(ranch, list(versions))
             selected, cohorts = before.partition_cohorts(set(versions))
             cohorts += (
-                replace(each, schedule=invalidate_versions(each.schedule, floor)) for each in selected
+                replace(cohort, schedule=invalidate_versions(cohort.schedule, floor)) for cohort in selected
             )
             await save_reissue(ranch, before, replace(before, cohorts=cohorts))
             await ranch.connection.execute(

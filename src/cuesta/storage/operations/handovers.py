@@ -57,7 +57,7 @@ async def fetch_affected_holdings(
 
     If `issue` is that of a release, `released_plans` are the plans before it.
     """
-    dev_euis = [dev_eui for each in issue.cohorts for dev_eui in each.changed_dev_euis]
+    dev_euis = [dev_eui for cohort in issue.cohorts for dev_eui in cohort.changed_dev_euis]
     if released_plans:
         return await fetch_release_holdings(ranch, released_plans, dev_euis)
     return await fetch_holdings(ranch, dev_euis)

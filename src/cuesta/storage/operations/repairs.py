@@ -27,7 +27,7 @@ async def reissue_plans(ranch: LockedRanch, spent_versions: Mapping[str, int]) -
     }
     selected, cohorts = before.partition_cohorts(dev_euis)
     cohorts += (
-        replace(each, schedule=build_unknown_schedule(each.schedule.versions[-1])) for each in selected
+        replace(cohort, schedule=build_unknown_schedule(cohort.schedule.versions[-1])) for cohort in selected
     )
     if selected:
         await save_reissue(ranch, before, replace(before, cohorts=cohorts))

@@ -52,7 +52,7 @@ async def protect_lost_versions(
     versions = _map_changed_versions(issue)
     fences = change_set.fences if change_set else []
     collars = await _fetch_uncertain_collars(
-        ranch, set(versions).difference(*(each.dev_euis for each in fences))
+        ranch, set(versions).difference(*(fence.dev_euis for fence in fences))
     )
     if not collars:
         return []
@@ -60,7 +60,7 @@ async def protect_lost_versions(
     is_immediate_edit = kind in ("edit", "transit") and bool(fences)
     blocking = []
     warned = defaultdict(list)
-    for cohort in (each for each in after.cohorts if each.cohort_id):
+    for cohort in (cohort for cohort in after.cohorts if cohort.cohort_id):
         origin, herd_id = before.get_origin(cohort), after.get_herd_of(cohort).herd_id
         moves = _list_pending_moves(after, cohort)
         has_new_moves = moves != _list_pending_moves(before, origin)
@@ -97,12 +97,14 @@ async def protect_entering_collars(
     The restore can have lost an earlier registration of that collar, together with its fences. So the only
     result that an operation can state is that no fence will hold the animal.
     """
-    if not (cohorts := [each for each in state.cohorts if ranch.version_floor and not each.cohort_id]):
+    if not (cohorts := [cohort for cohort in state.cohorts if ranch.version_floor and not cohort.cohort_id]):
         return
     versions = _map_changed_versions(issue)
-    removals = (each for each in findings if each.risk.code == "fence_removed" and not each.risk.details)
+    removals = (
+        finding for finding in findings if finding.risk.code == "fence_removed" and not finding.risk.details
+    )
     unfenced = set[str]().union(
-        *(each.dev_euis for each in removals if not (each.move and each.move.activate_at))
+        *(removal.dev_euis for removal in removals if not (removal.move and removal.move.activate_at))
     )
     withheld: dict[str, int] = {}
     for cohort in cohorts:
@@ -114,7 +116,7 @@ async def protect_entering_collars(
 
 
 def _map_changed_versions(issue: Issue) -> dict[str, Sequence[int]]:
-    return {key: each.schedule.versions for each in issue.cohorts for key in each.changed_dev_euis}
+    return {key: cohort.schedule.versions for cohort in issue.cohorts for key in cohort.changed_dev_euis}
 
 
 async def _withhold_versions(ranch: LockedRanch, issue: Issue, restored_versions: Mapping[str, int]) -> None:

@@ -202,7 +202,8 @@ async def _add_split_herds(
     return {
         key
         for key, herd in state.herds.items()
-        if next((each for each in (key, *herd.source_keys) if each in older_keys), None) in herd_keys
+        if next((herd_key for herd_key in (key, *herd.source_keys) if herd_key in older_keys), None)
+        in herd_keys
     }
 
 
@@ -230,9 +231,9 @@ def _list_moves_to_suspend(state: PlanState, herd_keys: Set[str]) -> list[tuple[
     """Return the edit id and the start time of each move that a release of `herd_keys` would suspend."""
     timelines = [list_pending_moves(state.herds[key].moves, state.now) for key in herd_keys]
     timelines += (
-        list_live_moves(each.individual_moves, state.now)
-        for each in state.cohorts
-        if each.herd_key in herd_keys
+        list_live_moves(cohort.individual_moves, state.now)
+        for cohort in state.cohorts
+        if cohort.herd_key in herd_keys
     )
     return [(move.original_edit_id or move.edit_id, move.starts_at) for moves in timelines for move in moves]
 

@@ -52,8 +52,8 @@ def compute_risk_digests(warnings: Sequence[RiskWarning]) -> str:
     )
     hashes = [int.from_bytes(hashlib.sha256(msgspec.json.encode([risk])).digest()[:4]) for risk in risks]
     if len(hashes) <= _MAX_VALUE_COUNT:
-        return "".join(f"{RISK_SEPARATOR}{each:08x}" for each in hashes)
-    return RISK_SEPARATOR + "".join(f"{each:08x}" for each in _compute_sketch(hashes))
+        return "".join(f"{RISK_SEPARATOR}{risk_hash:08x}" for risk_hash in hashes)
+    return RISK_SEPARATOR + "".join(f"{value:08x}" for value in _compute_sketch(hashes))
 
 
 def is_reviewed(digest: str, expected_digest: str | None) -> bool:
@@ -65,7 +65,7 @@ def is_reviewed(digest: str, expected_digest: str | None) -> bool:
     if changes != reviewed_changes:
         return False
     if risks and (reviewed_sketch := _parse_sketch(reviewed_risks)):
-        sketch = _parse_sketch(risks) or _compute_sketch([int(each, 16) for each in risks])
+        sketch = _parse_sketch(risks) or _compute_sketch([int(risk, 16) for risk in risks])
         return _is_subset(sketch, reviewed_sketch)
     return set(risks) <= set(reviewed_risks)
 
@@ -82,7 +82,7 @@ def _compute_sketch(hashes: Sequence[int]) -> list[int]:
 def _parse_sketch(parts: Sequence[str]) -> list[int]:
     if not (parts and _SKETCH.fullmatch(parts[0])):
         return []
-    return [int(each, 16) for each in re.findall(".{8}", parts[0])]
+    return [int(digits, 16) for digits in re.findall(".{8}", parts[0])]
 
 
 def _is_subset(sketch: Sequence[int], superset_sketch: Sequence[int]) -> bool:
@@ -90,7 +90,9 @@ def _is_subset(sketch: Sequence[int], superset_sketch: Sequence[int]) -> bool:
 
     The result is False also if the subset lacks `_MAX_VALUE_COUNT - 1` or more elements.
     """
-    values = [each * pow(divisor, -1, _PRIME) for each, divisor in zip(superset_sketch, sketch, strict=True)]
+    values = [
+        dividend * pow(divisor, -1, _PRIME) for dividend, divisor in zip(superset_sketch, sketch, strict=True)
+    ]
     while len(values) > 1:
         values = [(right - left) % _PRIME for left, right in pairwise(values)]
     return values == [0]

@@ -56,7 +56,7 @@ async def save_change(
     known_findings: Collection[Finding] = (),
 ) -> Outcome:
     """Save `after`, which an operation derived from `before`. `details` has what only the caller knows."""
-    collar_count = max(sum(len(each.dev_euis) for each in state.cohorts) for state in (before, after))
+    collar_count = max(sum(len(cohort.dev_euis) for cohort in state.cohorts) for state in (before, after))
     reuses_plans = collar_count <= _MAX_PLAN_REUSE_COLLAR_COUNT
     if reuses_plans != submission.reuses_plans:
         await set_plan_reuse(ranch.connection, reuses_plans)
@@ -120,7 +120,7 @@ async def save_change(
         queued_count=queued_count,
         is_herd_edit=is_sole_change and kind in _EDIT_KINDS,
     )
-    amended = [each for each in after.release_patches.items() if each[1] != before.release_patches[each[0]]]
+    amended = [item for item in after.release_patches.items() if item[1] != before.release_patches[item[0]]]
     await update_patches(ranch, amended)
     await record_announcements(ranch, after.change_id, findings)
     if reuses_plans != submission.reuses_plans:
@@ -187,9 +187,9 @@ def _build_edits(state: PlanState, issue: Issue, author: str, sources: Mapping[s
 
 def _needs_admission(kind: ChangeKind, change_set: ChangeSet) -> bool:
     if kind == "undo":
-        return any(each.after.fence_digest and not each.before.release_id for each in change_set.fences)
-    digests = [each.after.fence_digest for each in change_set.fences]
-    digests += [each.fence_digest for each in change_set.added_moves]
+        return any(fence.after.fence_digest and not fence.before.release_id for fence in change_set.fences)
+    digests = [fence.after.fence_digest for fence in change_set.fences]
+    digests += [move.fence_digest for move in change_set.added_moves]
     return kind in _EDIT_KINDS and any(digests)
 
 

@@ -136,7 +136,9 @@ async def write_plans(
     _write_cohorts(ranch, writes, before, issue)
     versions = set(await writes.flush(_SELECT_UNDECIDED_VERSIONS))
     herd_keys = before.herds.keys() - {herd.key for herd in issue.herds}
-    cohort_ids = {each.cohort_id for each in before.cohorts} - {each.cohort_id for each in issue.cohorts}
+    cohort_ids = {cohort.cohort_id for cohort in before.cohorts} - {
+        cohort.cohort_id for cohort in issue.cohorts
+    }
     if herd_keys or cohort_ids:
         writes.add(_DELETE_HERDS, herd_keys, cohort_ids)
         await writes.flush()
@@ -201,7 +203,7 @@ def _write_herds(ranch: LockedRanch, writes: WriteBatch, before: PlanState, issu
 
 def _write_cohorts(ranch: LockedRanch, writes: WriteBatch, before: PlanState, issue: Issue) -> None:
     stored_moves = {
-        each.cohort_id: each.individual_moves for each in before.cohorts if not each.has_dropped_moves
+        cohort.cohort_id: cohort.individual_moves for cohort in before.cohorts if not cohort.has_dropped_moves
     }
 
     def describe_version(new: NewVersion) -> dict[str, object]:
@@ -210,15 +212,15 @@ def _write_cohorts(ranch: LockedRanch, writes: WriteBatch, before: PlanState, is
 
     rows = [
         {
-            "cohort_id": each.cohort_id,
-            "herd_key": each.herd_key,
-            "individual_moves": each.individual_moves,
-            **each.schedule._asdict(),
-            "withdrawn_versions": each.withdrawn_versions,
-            "new_versions": list(map(describe_version, each.new_versions)),
+            "cohort_id": cohort.cohort_id,
+            "herd_key": cohort.herd_key,
+            "individual_moves": cohort.individual_moves,
+            **cohort.schedule._asdict(),
+            "withdrawn_versions": cohort.withdrawn_versions,
+            "new_versions": list(map(describe_version, cohort.new_versions)),
         }
-        for each in issue.cohorts
-        if each.new_versions or each.individual_moves != stored_moves.get(each.cohort_id)
+        for cohort in issue.cohorts
+        if cohort.new_versions or cohort.individual_moves != stored_moves.get(cohort.cohort_id)
     ]
     writes.add(_UPSERT_COHORTS, ranch.ranch_id, before.now, rows)
 
@@ -236,7 +238,7 @@ def _write_collars(ranch: LockedRanch, writes: WriteBatch, before: PlanState, is
             "cohort_id": cohort.cohort_id,
             "herd_id": herds[cohort.herd_key].herd_id,
             "desired_version": versions[-1],
-            "edit_version": max(issue.edit_versions.get(each, 0) for each in cohort.edit_ids) or None,
+            "edit_version": max(issue.edit_versions.get(edit_id, 0) for edit_id in cohort.edit_ids) or None,
             "herd_version": herds[cohort.herd_key].version,
             "cohort_version": max(versions[0], before.last_version + 1),
             "kept_versions": [version for version in versions if version <= before.last_version],
@@ -244,5 +246,5 @@ def _write_collars(ranch: LockedRanch, writes: WriteBatch, before: PlanState, is
 
     writes.add(_UPDATE_COLLARS, ranch.revision, ranch.now, list(map(describe_cohort, cohorts)))
     return set[str]().union(
-        *(set(each.changed_dev_euis).difference(members.get(each.cohort_id, ())) for each in cohorts)
+        *(set(cohort.changed_dev_euis).difference(members.get(cohort.cohort_id, ())) for cohort in cohorts)
     )

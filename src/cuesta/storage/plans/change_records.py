@@ -219,8 +219,8 @@ async def build_conflict(
     header = change.header
     change_set = change.summary.change_set
     edits = change.summary.edits
-    edit_ids = [each.after.edit_id for each in change_set.fences]
-    edit_ids += [each.edit_id for each in change_set.added_moves + change_set.dropped_moves]
+    edit_ids = [fence.after.edit_id for fence in change_set.fences]
+    edit_ids += [move.edit_id for move in change_set.added_moves + change_set.dropped_moves]
     return ConflictError(
         f"{message}; the latest change ({header.kind}) is by {header.author}",
         code,

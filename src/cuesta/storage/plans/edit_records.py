@@ -103,5 +103,5 @@ def _describe_row(edit: Edit) -> dict[str, object]:
 
 
 async def copy_edits(ranch: LockedRanch, state: PlanState) -> None:
-    if copies := [(*each, state.herds[each.herd_key].herd_id) for each in state.edit_copies]:
+    if copies := [(*copy, state.herds[copy.herd_key].herd_id) for copy in state.edit_copies]:
         await ranch.connection.execute(_COPY_EDITS, *zip(*copies, strict=True))

@@ -95,6 +95,8 @@ async def fetch_possible_versions(
         for dev_eui in dev_euis:
             row_indexes[dev_eui] += (index,)
     merge_rows = cache(
-        lambda indexes: frozenset(PossibleVersion._make(each) for index in indexes for each in rows[index][1])
+        lambda indexes: frozenset(
+            PossibleVersion._make(fields) for index in indexes for fields in rows[index][1]
+        )
     )
     return {dev_eui: merge_rows(indexes) for dev_eui, indexes in row_indexes.items()}

@@ -26,7 +26,9 @@ async def check_queue(ranch: LockedRanch, before: PlanState, issue: Issue, is_ur
     """
     dev_euis = {dev_eui for cohort in issue.cohorts for dev_eui in cohort.changed_dev_euis}
     herd_keys = {edit.herd_key for edit in issue.edits}
-    following = [each for each in before.cohorts if each.herd_key in herd_keys and not each.individual_moves]
+    following = [
+        cohort for cohort in before.cohorts if cohort.herd_key in herd_keys and not cohort.individual_moves
+    ]
     [(total_count, queue_length, queued_count, is_redraw)] = await ranch.connection.fetch(
         """
         SELECT count(*), count(*) FILTER (WHERE queued_at > $2),
@@ -37,7 +39,7 @@ async def check_queue(ranch: LockedRanch, before: PlanState, issue: Issue, is_ur
         ranch.ranch_id,
         ranch.now - QUEUE_EXPIRY_S,
         ",".join(dev_euis),
-        [each.cohort_id for each in following],
+        [cohort.cohort_id for cohort in following],
     )
     added_count = len(dev_euis) - queued_count
     if is_urgent:

@@ -170,9 +170,9 @@ async def _fetch_progress_groups(
 ) -> list[AssignmentGroup]:
     """Also return, with version 0, the collars for which a move lies beyond the horizon of their schedule."""
     groups = await fetch_assignment_groups(
-        ranch, [each.edit_id for each in edits], with_dev_euis=with_dev_euis
+        ranch, [edit.edit_id for edit in edits], with_dev_euis=with_dev_euis
     )
-    pending_ids = {each.edit_id for each in edits if not is_due(each.activate_at, ranch.plan_time)}
+    pending_ids = {edit.edit_id for edit in edits if not is_due(edit.activate_at, ranch.plan_time)}
     unissued = await _find_unissued_moves(ranch, pending_ids) if pending_ids else {}
     if not unissued:
         return groups
@@ -231,7 +231,9 @@ async def list_collar_progress(
         versions,
     )
     times = {(dev_eui, kind): received_at for dev_eui, kind, received_at in rows}
-    collars = {each.dev_eui: each for each in await select_collars(ranch, "dev_eui = ANY ($3)", dev_euis)}
+    collars = {
+        collar.dev_eui: collar for collar in await select_collars(ranch, "dev_eui = ANY ($3)", dev_euis)
+    }
     return [
         CollarProgress(*entry, times.get((key, "stored")), times.get((key, "confirmed")), collars.get(key))
         for key, entry in zip(dev_euis, entries, strict=True)

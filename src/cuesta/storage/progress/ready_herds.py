@@ -46,7 +46,7 @@ async def find_ready_herds(ranch: RanchSnapshot) -> list[NewEvent]:
         settled_keys,
     )
     herd_ids_by_edit = {
-        each.due_move.edit_id: each.herd.herd_id for each in statuses if each.readiness == "ready"
+        status.due_move.edit_id: status.herd.herd_id for status in statuses if status.readiness == "ready"
     }
     return [
         NewEvent(ranch.ranch_id, "herd_ready", ranch.now, None, edit_id, details)

@@ -13,7 +13,7 @@ async def fetch_release_status(ranch: RanchSnapshot, plans: PlanState) -> EditSt
     """Return the latest release in `plans`. A collar counts by the last edit that assigned it a release."""
     move = find_release_move(plans)
     versions = [
-        each.schedule.versions[0] for each in plans.cohorts if plans.list_steps(each)[0].move.release_id
+        cohort.schedule.versions[0] for cohort in plans.cohorts if plans.list_steps(cohort)[0].move.release_id
     ]
     [(edit_id, due_edit_ids)] = await ranch.connection.fetch(
         """
@@ -28,6 +28,7 @@ async def fetch_release_status(ranch: RanchSnapshot, plans: PlanState) -> EditSt
     groups = await fetch_assignment_groups(ranch, {edit.edit_id, *due_edit_ids}, with_dev_euis=True)
     groups.sort(key=attrgetter("is_due", "version"))
     progress = Progress()
-    for group in {dev_eui: each for each in groups for dev_eui in each.dev_euis}.values():
+    groups_by_dev_eui = {dev_eui: group for group in groups for dev_eui in group.dev_euis}
+    for group in groups_by_dev_eui.values():
         progress.add(group.state, group.version, 1)
     return EditStatus(edit, progress)

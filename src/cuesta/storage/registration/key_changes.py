@@ -17,7 +17,7 @@ async def admit_keys(
     ranch: LockedRanch, author: str, registrations: Sequence[Registration], consent: KeyConsent
 ) -> None:
     """Call this before the rows are written. An active collar may always keep its key."""
-    dev_euis = {each.dev_eui for each in registrations}
+    dev_euis = {registration.dev_eui for registration in registrations}
     rows = await ranch.connection.fetch(
         """SELECT dev_eui, key, retired_at FROM collars
         WHERE ranch_id = $1 AND (key IS NOT NULL OR dev_eui = ANY (string_to_array($2, ',')))""",
@@ -26,9 +26,9 @@ async def admit_keys(
     )
     stored_keys = {row["dev_eui"]: row["key"] for row in rows}
     new_keys = {
-        each.dev_eui: each.key
-        for each in registrations
-        if each.key and each.key != stored_keys.get(each.dev_eui)
+        registration.dev_eui: registration.key
+        for registration in registrations
+        if registration.key and registration.key != stored_keys.get(registration.dev_eui)
     }
     # A collar that was registered under a mistyped DevEUI is retired, and its key is then free again.
     holders = {

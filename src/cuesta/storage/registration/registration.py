@@ -53,16 +53,16 @@ async def register_collars(
         for each in batch:
             if by_dev_eui.setdefault(each.dev_eui, each) != each:
                 raise InvalidInputError(f"collar {each.dev_eui} is listed twice with different values")
-    herd_ids = {dev_eui: each.herd_id for dev_eui, each in by_dev_eui.items()}
+    herd_ids = {dev_eui: registration.herd_id for dev_eui, registration in by_dev_eui.items()}
     rows = await lock_rows(ranch, list(herd_ids))
     before = await load_collar_plans(ranch, list(rows), {*herd_ids.values(), options.copy_plan_from})
     after = await _add_inactive_collars(ranch, before, list(herd_ids), rows)
     after = regrouping.join_herds(after, herd_ids, options)
     new_tags = {
-        dev_eui: each.animal_id or None
-        for dev_eui, each in by_dev_eui.items()
-        if each.animal_id is not None
-        and (dev_eui not in rows or rows[dev_eui]["animal_id"] != each.animal_id)
+        dev_eui: registration.animal_id or None
+        for dev_eui, registration in by_dev_eui.items()
+        if registration.animal_id is not None
+        and (dev_eui not in rows or rows[dev_eui]["animal_id"] != registration.animal_id)
     }
     returning_tags = {dev_eui: row["animal_id"] for dev_eui, row in rows.items() if row["cohort_id"] is None}
     await check_ear_tags(ranch, returning_tags | new_tags)
@@ -133,7 +133,7 @@ async def replace_collar(
     if not (old["replaced_by"] == new_dev_eui and is_on_same_animal):  # Otherwise this request is a retry.
         await resolve_collar(ranch, dev_eui)
         has_fence = any(
-            regrouping.has_due_fence(each, new_dev_eui) for each in (before, resume_plans(before))
+            regrouping.has_due_fence(state, new_dev_eui) for state in (before, resume_plans(before))
         )
         if new and new["cohort_id"] and (new["animal_id"] or has_fence):
             raise ConflictError(

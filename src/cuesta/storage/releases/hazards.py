@@ -44,4 +44,4 @@ async def protect_release_hazard(database: Database, feature_id: str) -> None:
 
 def _touches_any(area_bytes: bytes, geometries: Sequence[dict[str, Any]]) -> bool:
     area = Area.from_bytes(area_bytes)
-    return any(area.touches_shape(Landmark("", each).build_shape()) for each in geometries)
+    return any(area.touches_shape(Landmark("", geometry).build_shape()) for geometry in geometries)

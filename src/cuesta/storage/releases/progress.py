@@ -133,7 +133,7 @@ async def find_silent_gateways(
     connection: Connection, collars: Collection[Collar], get_time: GetTime
 ) -> set[str]:
     """Return those of the gateways that last heard `collars` which have since fallen silent."""
-    times = {each.gateway_id: get_time(each.ranch_id) for each in collars if each.gateway_id}
+    times = {collar.gateway_id: get_time(collar.ranch_id) for collar in collars if collar.gateway_id}
     query = (
         "SELECT gateway_id, last_seen_at FROM gateways WHERE gateway_id = ANY ($1) AND last_seen_at NOTNULL"
     )
@@ -154,13 +154,13 @@ async def list_unlocated_herds(
         return []
     times = {ranch_id: get_time(ranch_id) for ranch_id in ranch_ids.values()}
     herds = await survey_herds(connection, times, Area.from_bytes(release.area))
-    herds = [each for each in herds if each.key in ranch_ids and (each.reason or not each.is_located)]
+    herds = [herd for herd in herds if herd.key in ranch_ids and (herd.reason or not herd.is_located)]
     await count_collars(connection, herds)
-    return [each for each in herds if each.collar_count]
+    return [herd for herd in herds if herd.collar_count]
 
 
 def _list_columns(herds: Collection[ListedHerd]) -> tuple[list[str], ...]:
-    return [each.ranch_id for each in herds], [each.herd_id for each in herds], [each.key for each in herds]
+    return [herd.ranch_id for herd in herds], [herd.herd_id for herd in herds], [herd.key for herd in herds]
 
 
 def _list_herds(
@@ -187,7 +187,7 @@ def _list_herds(
             if not (reason or state or due_move.release_id in change_ids):
                 continue
             if is_resumable or due_move.release_id in change_ids:
-                kept_moves = [each for each in due_moves if each.release_id not in reverted_ids]
+                kept_moves = [move for move in due_moves if move.release_id not in reverted_ids]
                 is_resumable = not kept_moves[-1].release_id
             if due_move.release_id and state != "pending":
                 state, is_covered = "released", due_move == timeline[-1] and not has_pens

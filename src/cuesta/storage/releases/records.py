@@ -55,14 +55,14 @@ async def insert_herds(connection: Connection, release_id: str, herds: Collectio
     """A herd that the release has already selected keeps its row."""
     rows = [
         (
-            each.key,
-            each.ranch_id,
-            each.herd_id,
-            each.reason,
-            each.collar_count,
-            *(each.location or [None] * 2),
+            herd.key,
+            herd.ranch_id,
+            herd.herd_id,
+            herd.reason,
+            herd.collar_count,
+            *(herd.location or [None] * 2),
         )
-        for each in sorted(herds, key=lambda each: each.key)
+        for herd in sorted(herds, key=lambda each: each.key)
     ]
     if rows:
         await connection.execute(_UPSERT_HERDS, release_id, *zip(*rows, strict=True))

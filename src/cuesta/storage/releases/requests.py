@@ -71,14 +71,14 @@ async def select_herds(
             if (release := await fetch_release(connection, release_id)).undone_at:
                 raise ReleaseUndoneError(release)
             states = {
-                each.key: each for each in (await fetch_progress(connection, release_id, get_time)).herds
+                herd.key: herd for herd in (await fetch_progress(connection, release_id, get_time)).herds
             }
             if target.area and release.area:
                 earlier_area = Area.from_bytes(release.area)
                 area = await asyncio.to_thread(earlier_area.add, target.area)
                 added_area = await asyncio.to_thread(target.area.subtract, earlier_area)
         ranch_ids = {*target.ranch_ids, *(ranch_id for ranch_id, _ in target.herds)}
-        ranch_ids.update(each.ranch_id for each in states.values() if each.state == "failed")
+        ranch_ids.update(state.ranch_id for state in states.values() if state.state == "failed")
         revisions = await _fetch_revisions(connection, ranch_ids, is_every_ranch=bool(target.area))
         herds = await survey_herds(
             connection,
@@ -89,7 +89,7 @@ async def select_herds(
             listed_keys=states.keys(),
         )
         whole_ranch_ids, named_herds = set(target.ranch_ids), set(target.herds)
-        if missing := named_herds - {(each.ranch_id, each.herd_id) for each in herds}:
+        if missing := named_herds - {(herd.ranch_id, herd.herd_id) for herd in herds}:
             ranch_id, herd_id = min(missing)
             message = f"ranch {ranch_id!r} has no herd {herd_id!r}; nothing was released"
             raise InvalidInputError(message, "unknown_herd", ranch_id=ranch_id, herd_id=herd_id)
@@ -101,17 +101,17 @@ async def select_herds(
                 herd.reason = herd.reason or "named"
             elif herd.ranch_id in whole_ranch_ids:
                 herd.reason = "ranch"
-        selected = [each for each in herds if each.reason]
-        others = [each for each in herds if target.area and not each.reason and each.key not in states]
-        unlocated = [each for each in others if not each.is_located]
-        approaching = [each for each in herds if each.conflict and not each.reason]
+        selected = [herd for herd in herds if herd.reason]
+        others = [herd for herd in herds if target.area and not herd.reason and herd.key not in states]
+        unlocated = [herd for herd in others if not herd.is_located]
+        approaching = [herd for herd in herds if herd.conflict and not herd.reason]
         await count_collars(connection, [*selected, *unlocated, *approaching])
-    unlocated = [each for each in unlocated if each.collar_count]
-    whole_ranch_ids -= {each.ranch_id for each in states.values()} - {each.ranch_id for each in selected}
+    unlocated = [herd for herd in unlocated if herd.collar_count]
+    whole_ranch_ids -= {state.ranch_id for state in states.values()} - {herd.ranch_id for herd in selected}
     return Selection(
         target,
         selected,
-        [each for each in herds if not each.reason],
+        [herd for herd in herds if not herd.reason],
         unlocated,
         approaching,
         revisions,
@@ -189,7 +189,7 @@ async def extend_release(database: Database, request: Request, release_id: str, 
             )
         # A concurrent extension can have selected the same herds.
         progress = await fetch_progress(connection, release_id, request.get_time)
-        keys = {each.key for each in progress.herds if each.is_covered}
+        keys = {herd.key for herd in progress.herds if herd.is_covered}
         await _insert_selection(connection, release_id, request.author, selection, keys)
 
 
@@ -247,8 +247,8 @@ async def _find_equal_release(
     if release_id is None:
         return None
     herds = (await fetch_progress(connection, release_id, get_time)).herds
-    keys = {each.key for each in herds if each.is_covered}
-    return release_id if all(each.key in keys for each in selection.herds) else None
+    keys = {herd.key for herd in herds if herd.is_covered}
+    return release_id if all(herd.key in keys for herd in selection.herds) else None
 
 
 async def _insert_selection(
@@ -258,7 +258,7 @@ async def _insert_selection(
     selection: Selection,
     omitted_keys: Collection[str] = (),
 ) -> None:
-    herds: Sequence[SurveyedHerd] = [each for each in selection.herds if each.key not in omitted_keys]
+    herds: Sequence[SurveyedHerd] = [herd for herd in selection.herds if herd.key not in omitted_keys]
     await insert_herds(connection, release_id, [*herds, *selection.unlocated_herds])
     tasks: defaultdict[str, dict[str, list[Any]]] = defaultdict(lambda: {"herd_keys": [], "conflicts": []})
     for herd in herds:

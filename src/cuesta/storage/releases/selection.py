@@ -115,7 +115,7 @@ async def survey_herds(
 
 async def count_collars(connection: Connection, herds: Collection[SurveyedHerd]) -> None:
     """Set `collar_count` of `herds`."""
-    arguments = [each.ranch_id for each in herds], [each.herd_id for each in herds]
+    arguments = [herd.ranch_id for herd in herds], [herd.herd_id for herd in herds]
     for herd, count in zip(herds, await connection.fetchval(_COUNT_COLLARS, *arguments), strict=True):
         herd.collar_count = count
 
@@ -139,7 +139,7 @@ def _test_herds(
             herd.location = locate_fence(decode_fence(fences[0]))
         if (area := areas_by_key.get(key, default_area)) is None:
             continue
-        if any(area.touches_fence(decode_fence(each)) for each in dict.fromkeys(fences)):
+        if any(area.touches_fence(decode_fence(encoded_fence)) for encoded_fence in dict.fromkeys(fences)):
             herd.reason = "fence"
         elif (points := positions.get((ranch_id, herd_id))) and area.touches_points(*points):
             herd.reason = "animals"

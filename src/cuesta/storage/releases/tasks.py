@@ -144,16 +144,16 @@ async def _select_further_herds(ranch: LockedRanch, task: _Task) -> set[str]:
         for key, source_keys, _ in rows
         if key not in known_keys
     }
-    for herd in (each for each in herds if each.key in origins):
+    for herd in (herd for herd in herds if herd.key in origins):
         if task.scope == "ranch":
             herd.reason = "ranch"
         elif origins[herd.key] in task.herd_keys:
             herd.reason = herd.reason or "named"
-    herds = [each for each in herds if each.reason and each.key not in listed_keys]
+    herds = [herd for herd in herds if herd.reason and herd.key not in listed_keys]
     if herds:
         await count_collars(connection, herds)
         await insert_herds(connection, task.release_id, herds)
-    return {each.key for each in herds}
+    return {herd.key for herd in herds}
 
 
 async def _undo_release(

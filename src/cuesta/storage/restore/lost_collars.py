@@ -41,7 +41,7 @@ async def record_lost_collars(connection: Connection, replaced_collars: list[Los
     await connection.execute("DELETE FROM lost_collars")
     await connection.executemany(
         f"INSERT INTO lost_collars ({_COLUMNS}) VALUES ($1, $2, $3, $4)",
-        [each for each in replaced_collars if (each.ranch_id, each.dev_eui) not in restored_keys],
+        [collar for collar in replaced_collars if (collar.ranch_id, collar.dev_eui) not in restored_keys],
     )
 
 

@@ -60,8 +60,8 @@ async def assess_map_change(
     ranch: RanchSnapshot, saved_features: Sequence[MapFeature], deleted_paddock_ids: Set[str]
 ) -> list[Finding]:
     plans = await load_plans(ranch, with_collars=False)
-    if not any(each.kind in ("hazard", "boundary") for each in saved_features):
-        paddock_ids = deleted_paddock_ids | {each.feature_id for each in saved_features}
+    if not any(feature.kind in ("hazard", "boundary") for feature in saved_features):
+        paddock_ids = deleted_paddock_ids | {feature.feature_id for feature in saved_features}
         if not (herd_ids := await _find_herds_with_paddocks(ranch, plans, paddock_ids)):
             return []
         plans = await load_plans(ranch, herd_ids, with_collars=False)
@@ -110,7 +110,9 @@ async def load_assessment_inputs(
     members: defaultdict[str | None, list[frozenset[str]]] = defaultdict(list)
     for group in holdings.groups:
         members[group.cohort_id].append(group.dev_euis)
-    cohorts = [replace(each, dev_euis=frozenset().union(*members[each.cohort_id])) for each in plans.cohorts]
+    cohorts = [
+        replace(cohort, dev_euis=frozenset().union(*members[cohort.cohort_id])) for cohort in plans.cohorts
+    ]
     plans = replace(plans, cohorts=cohorts)
     return plans, await _load_circumstances(ranch, [plans], (), holdings)
 
@@ -124,7 +126,7 @@ async def _load_circumstances(
     contents = {edit.edit_id: convert_edit(edit) for edit in new_edits}
     edit_ids = {move.edit_id for plans in states for move in _list_moves(plans)}
     edit_ids.update(move.edit_id for moves in suspended_moves.values() for move in moves)
-    edit_ids.update(each.move.edit_id for each in forfeited_moves)
+    edit_ids.update(move.move.edit_id for move in forfeited_moves)
     contents |= await fetch_contents(ranch.connection, edit_ids - contents.keys())
     return Circumstances(
         contents=contents,
@@ -142,7 +144,9 @@ async def _find_uncertain_collars(ranch: RanchSnapshot, groups: Sequence[Holding
             WHERE ranch_id = $1 AND (SELECT capabilities IS NULL FROM contacts WHERE dev_eui = c.dev_eui)
         )
     """
-    unheard = frozenset[str]().union(*(each.dev_euis for each in groups if each.holding.capabilities is None))
+    unheard = frozenset[str]().union(
+        *(group.dev_euis for group in groups if group.holding.capabilities is None)
+    )
     return unheard if unheard and await ranch.connection.fetchval(query, ranch.ranch_id) else frozenset()
 
 

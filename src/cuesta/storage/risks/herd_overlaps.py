@@ -68,11 +68,11 @@ async def find_herd_overlaps(ranch: RanchSnapshot, after: PlanState, edits: Sequ
 
 
 def _iterate_new_moves(after: PlanState, edits: Sequence[Edit]) -> Iterator[_NewMove]:
-    new_edits = {each.edit_id: each for each in edits if each.kind in ("fence", "transit")}
+    new_edits = {edit.edit_id: edit for edit in edits if edit.kind in ("fence", "transit")}
     timelines = [(herd.herd_id, herd.moves, frozenset[str]()) for herd in after.herds.values()]
     timelines += [
         (after.get_herd_of(cohort).herd_id, cohort.individual_moves, frozenset(cohort.dev_euis))
-        for cohort in (after.cohorts if any(not each.herd_key for each in new_edits.values()) else ())
+        for cohort in (after.cohorts if any(not edit.herd_key for edit in new_edits.values()) else ())
     ]
     for herd_id, timeline, dev_euis in timelines if new_edits else ():
         for index, move in enumerate(timeline):

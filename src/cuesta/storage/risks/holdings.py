@@ -153,7 +153,7 @@ async def _resolve_groups(ranch: RanchSnapshot, records: Iterable[Iterable[Any]]
         sorted({*possible.get(row.first_dev_eui, ()), *map(PossibleVersion._make, row.reported_versions)})
         for row in rows
     ]
-    edit_ids = {each.edit_id for versions in version_lists for each in versions}
+    edit_ids = {version.edit_id for versions in version_lists for version in versions}
     contents = await fetch_contents(ranch.connection, edit_ids)
     open_versions = await fetch_version_fences(
         ranch, {report.active_version for report in reports.values() if report.open_count != 0}
@@ -166,7 +166,11 @@ async def _resolve_groups(ranch: RanchSnapshot, records: Iterable[Iterable[Any]]
             points = zip(row.longitudes, row.latitudes, strict=True)
             positions.update(zip(located, points, strict=True))
         holding = _build_holding(report, versions, contents)
-        passed = [contents[each.edit_id].fence for each in versions if each.version <= report.active_version]
+        passed = [
+            contents[version.edit_id].fence
+            for version in versions
+            if version.version <= report.active_version
+        ]
         active = (
             None if holding.active in holding.foreign_fences else open_versions.get(report.active_version)
         )
@@ -190,7 +194,9 @@ def _infer_entries(
     route = [fence for fence in holding.open_fences if fence in predecessors]
     for later in route:  # The loop also visits the fences that it appends.
         route += [
-            each for each in holding.open_fences if each not in route and holding.can_hand_over(each, later)
+            fence
+            for fence in holding.open_fences
+            if fence not in route and holding.can_hand_over(fence, later)
         ]
     containments = group_by_containment([holding.active, *route], positions, group.dev_euis)
     entered = frozenset[str]().union(*(members for key, members in containments.items() if any(key)))
@@ -267,7 +273,7 @@ def _select_alternatives(
     """Overlapping fences that contain a position cannot be told apart, so all of them count as open."""
     holding = alternatives[0]
     if len(alternatives) > 1:
-        candidates = [each.open_fences[0] for each in reversed(alternatives)]
+        candidates = [alternative.open_fences[0] for alternative in reversed(alternatives)]
         groups = group_by_containment([holding.active, *candidates], positions, dev_euis)
         for (has_arrived, *containments), members in groups.items():
             if has_arrived:  # The animal can have left the open fence, whichever of `passed` that is.

@@ -31,24 +31,24 @@ async def fetch_release_holdings(
     remaining = set(dev_euis)
     # Pens are left to the full path, because each would scan its whole herd again.
     cohorts = [
-        each
-        for each in before.cohorts
-        if len(each.schedule.versions) == 1
-        and not each.individual_moves
-        and before.list_steps(each)[0].move.fence_digest
-        and each.dev_euis <= remaining
+        cohort
+        for cohort in before.cohorts
+        if len(cohort.schedule.versions) == 1
+        and not cohort.individual_moves
+        and before.list_steps(cohort)[0].move.fence_digest
+        and cohort.dev_euis <= remaining
     ]
     if not cohorts:
         return await fetch_holdings(ranch, remaining)
     text = await ranch.connection.fetchval(
         _SELECT_UNSETTLED_COLLARS,
         ranch.ranch_id,
-        [before.get_herd_of(each).herd_id for each in cohorts],
-        [each.cohort_id for each in cohorts],
-        [each.schedule.versions[0] for each in cohorts],
+        [before.get_herd_of(cohort).herd_id for cohort in cohorts],
+        [cohort.cohort_id for cohort in cohorts],
+        [cohort.schedule.versions[0] for cohort in cohorts],
     )
     unsettled = frozenset((text or "").split())
-    edit_ids = [before.list_steps(each)[0].move.edit_id for each in cohorts]
+    edit_ids = [before.list_steps(cohort)[0].move.edit_id for cohort in cohorts]
     contents = await fetch_contents(ranch.connection, edit_ids)
     groups = []
     for cohort, edit_id in zip(cohorts, edit_ids, strict=True):

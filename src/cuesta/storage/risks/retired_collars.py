@@ -108,7 +108,9 @@ def _list_release_findings(dev_euis: Sequence[str]) -> list[Finding]:
 
 async def _assess_retirement(ranch: LockedRanch, before: PlanState, after: PlanState) -> list[Finding]:
     active_dev_euis = [cohort.dev_euis for cohort in after.cohorts if cohort.herd_key]
-    retired = frozenset[str]().union(*(each.dev_euis for each in before.cohorts)).difference(*active_dev_euis)
+    retired = (
+        frozenset[str]().union(*(cohort.dev_euis for cohort in before.cohorts)).difference(*active_dev_euis)
+    )
     query = f"SELECT dev_eui FROM collars c WHERE dev_eui = ANY ($1) AND {RELEASE_VERSION} IS NOT NULL"
     findings = _list_release_findings(
         [row["dev_eui"] for row in await ranch.connection.fetch(query, retired)]

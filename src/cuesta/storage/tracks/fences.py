@@ -44,7 +44,7 @@ async def fetch_track_fences(ranch: RanchSnapshot, dev_eui: str, spans: Sequence
     fences = []
     for start, end in spans:
         rows = await ranch.connection.fetch(_SELECT_CONFIRMATIONS, ranch.ranch_id, dev_eui, start, end)
-        for row, next_time in zip(rows, [*(each[0] for each in rows[1:]), math.inf], strict=False):
+        for row, next_time in zip(rows, [*(later_row[0] for later_row in rows[1:]), math.inf], strict=False):
             started_at, version, edit_id, fence, previous_fence, paddock_name = row
             if fence and started_at < next_time:
                 is_last = next_time > end

@@ -90,7 +90,9 @@ class Selection(NamedTuple):
 
     @classmethod
     def from_periods(cls, periods: Sequence[Period], herd_key: str | None = None) -> Self:
-        return cls(herd_key, [each.dev_eui for each in periods], [each.animal_key for each in periods])
+        return cls(
+            herd_key, [period.dev_eui for period in periods], [period.animal_key for period in periods]
+        )
 
 
 class DayRange(NamedTuple):

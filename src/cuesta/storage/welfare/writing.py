@@ -82,7 +82,7 @@ async def write_stimuli(database: Database, readings: Mapping[str, Sequence[Stim
         for dev_eui, ranch_id, time_zone_name, stored_values, periods in rows:
             counters = stored = stored_values and Counters._make(stored_values)
             wearings, time_zone = list(map(Wearing._make, periods)), load_time_zone(time_zone_name)
-            animal_keys = {each.period_index: each.animal_key for each in wearings}
+            animal_keys = {wearing.period_index: wearing.animal_key for wearing in wearings}
             for reading in collar_readings[dev_eui, ranch_id] if wearings else ():
                 counters, counts = apply_reading(counters, reading, wearings, time_zone)
                 day_rows += [(dev_eui, *count) for count in counts]

@@ -154,7 +154,9 @@ def _refuse_tags_in_use(
     pending_keys = [key for key in claims if key in wearers]
     while pending_keys:
         key = pending_keys.pop()
-        keepers = [each for each in wearers[key] if not each.is_retired and each.dev_eui not in retagged]
+        keepers = [
+            wearer for wearer in wearers[key] if not wearer.is_retired and wearer.dev_eui not in retagged
+        ]
         if keepers and (row := claims.pop(key, None)):
             message = (
                 f"collar {keepers[0].dev_eui} has ear tag {quote_value(row.animal_id)}; replace that collar"

@@ -23,12 +23,14 @@ _NUMBER = re.compile(r"([0-9]{1,3}(?:[.,][0-9]{3})+|[0-9]+)(?:[.,]00?)?")
 def refuse_rounded_dev_euis(rows: Sequence[CollarRow], registered: Sequence[RegisteredCollar]) -> None:
     numeric_rows = [row for row in rows if row.has_numeric_dev_eui]
     dev_euis = {row.dev_eui or "" for row in numeric_rows}
-    if not dev_euis or any(each not in _list_saved_forms(each) for each in dev_euis):
+    if not dev_euis or any(dev_eui not in _list_saved_forms(dev_eui) for dev_eui in dev_euis):
         return  # One intact value shows that the column is text.
     originals = {
-        (each.ranch_id, form): each.dev_eui for each in registered for form in _list_saved_forms(each.dev_eui)
+        (collar.ranch_id, form): collar.dev_eui
+        for collar in registered
+        for form in _list_saved_forms(collar.dev_eui)
     }
-    unregistered = dev_euis.difference(each.dev_eui for each in registered)
+    unregistered = dev_euis.difference(collar.dev_eui for collar in registered)
     for row in numeric_rows:
         original = originals.get((row.ranch_id or "", row.dev_eui or ""))
         is_rounded = original or len(unregistered) >= MIN_ROUNDED_COUNT
@@ -57,9 +59,13 @@ def restore_ear_tags(rows: Sequence[CollarRow], registered: Sequence[RegisteredC
         tag = normalize_ear_tag(row.animal_id or "")
         candidates = wearers.get((row.ranch_id or "", _extract_digits(tag)), [])
         originals = {
-            normalize_ear_tag(each.animal_id or ""): each.animal_id
-            for each in candidates
-            if (each.dev_eui == row.dev_eui or is_vacated(each) if row.dev_eui else not each.is_retired)
+            normalize_ear_tag(candidate.animal_id or ""): candidate.animal_id
+            for candidate in candidates
+            if (
+                candidate.dev_eui == row.dev_eui or is_vacated(candidate)
+                if row.dev_eui
+                else not candidate.is_retired
+            )
         }
         if len(originals) == 1 and tag not in originals and not row.is_left_out:
             [original] = originals.values()
@@ -70,10 +76,10 @@ def restore_ear_tags(rows: Sequence[CollarRow], registered: Sequence[RegisteredC
 
 def refuse_similar_ear_tags(rows: Sequence[CollarRow], registered: Sequence[RegisteredCollar]) -> None:
     """Refuse a new ear tag that is the same number as the differently written one of another collar."""
-    stored_tags = {each.dev_eui: normalize_ear_tag(each.animal_id or "") for each in registered}
+    stored_tags = {collar.dev_eui: normalize_ear_tag(collar.animal_id or "") for collar in registered}
     tagged_rows = [row for row in rows if row.animal_id and not row.is_left_out]
     results: dict[str | None, CollarRow | RegisteredCollar]
-    results = {each.dev_eui: each for each in registered if not each.is_retired}
+    results = {collar.dev_eui: collar for collar in registered if not collar.is_retired}
     results.update((row.dev_eui, row) for row in tagged_rows)
     spellings = defaultdict(set)
     for each in results.values():

@@ -121,7 +121,9 @@ def _propose_paddock(item: MapItem, part: Part, zones: Sequence[_Zone]) -> _Repa
 
 
 def _complete_repairs(repairs: Sequence[_Repair]) -> None:
-    for repair, result in zip(repairs, simplify_polygons([each.polygon for each in repairs]), strict=True):
+    for repair, result in zip(
+        repairs, simplify_polygons([repair.polygon for repair in repairs]), strict=True
+    ):
         if isinstance(result, Note):
             repair.item.leave_out("unusable", result)
         else:

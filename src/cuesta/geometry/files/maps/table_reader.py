@@ -160,7 +160,9 @@ def _parse_hemispheres(cell: str) -> dict[str, str]:
     match = _HEMISPHERES.fullmatch(re.sub(r"[\W_]|hemis\w*", "", cell.lower()))
     if not match or cell in ("no", "No"):  # In capitals, NO is the Spanish north-west.
         return {}
-    return {axis: each for axis, letters in HEMISPHERES_BY_AXIS.items() for each in letters if match[each]}
+    return {
+        axis: letter for axis, letters in HEMISPHERES_BY_AXIS.items() for letter in letters if match[letter]
+    }
 
 
 def _group_corner_rows(rows: Sequence[Row]) -> list[list[Row]]:
@@ -241,7 +243,11 @@ def _list_header_signs(header: str, axis: str) -> str:
     """Return the possible signs of unsigned values: "-" under "Longitude (°W)", and "+-" if unclear."""
     remark = _NOTATION.sub(" ", header.partition("(")[2].replace("_", " "))
     words = {word.lower() if word[1:] else word for word in re.findall(r"[^\W\dº]+", remark)}
-    letters = {each.get(axis) for each in map(_parse_hemispheres, words - {"o", "s"}) if len(each) == 1}
+    letters = {
+        hemispheres.get(axis)
+        for hemispheres in map(_parse_hemispheres, words - {"o", "s"})
+        if len(hemispheres) == 1
+    }
     positive, negative = HEMISPHERES_BY_AXIS[axis]
     if negative not in letters or positive in letters or _SIGN_EXPLANATION.search(remark):
         return "+"

@@ -71,7 +71,7 @@ def read_workbook_sheets(content: bytes) -> list[Sheet]:
         raise InputError("malformed_file", f"the spreadsheet cannot be read: {error}") from None
     hidden_rows = find_hidden_rows(content)
     return [
-        replace(each, hidden_line_numbers=hidden_rows.get(each.name or "", frozenset())) for each in sheets
+        replace(sheet, hidden_line_numbers=hidden_rows.get(sheet.name or "", frozenset())) for sheet in sheets
     ]
 
 

@@ -62,7 +62,7 @@ class NetworkServer(ABC):
         self._region = context.region
         self._settings = context.scenario.network_server
         self._encoder = encoder
-        self._stream = context.create_stream("network_server")
+        self._random_generator = context.create_stream("network_server")
         self._sessions = {
             device.dev_eui: Session(
                 device.dev_eui, ranch.ranch_id, downlink_counter=self._settings.initial_frame_counter
@@ -72,7 +72,9 @@ class NetworkServer(ABC):
         }
         rx1_delay_s = self._settings.rx1_delay_s or self.default_rx1_delay_s
         rx2_spreading_factor = context.scenario.radio.rx2_spreading_factor
-        self.queue_service = QueueService(context, self._sessions, self._stream, self._handle_enqueue)
+        self.queue_service = QueueService(
+            context, self._sessions, self._random_generator, self._handle_enqueue
+        )
         self.webhook_sender = WebhookSender(context)
         self.radio = RadioNetwork(
             context,
@@ -145,19 +147,19 @@ class NetworkServer(ABC):
             session.mac_command_bytes = self._settings.mac_command_bytes
         elif frame.mac_command_bytes:
             session.mac_command_bytes = 0
-        elif draw_event(self._stream, self._settings.mac_command_probability):
+        elif draw_event(self._random_generator, self._settings.mac_command_probability):
             session.mac_command_bytes = self._settings.mac_command_bytes
             session.rejects_mac_command = draw_event(
-                self._stream, self._settings.rejected_mac_command_fraction
+                self._random_generator, self._settings.rejected_mac_command_fraction
             )
         for group in (
             [receptions] if self._settings.deduplicate else [[reception] for reception in receptions]
         ):
             event = self._encoder.encode_uplink(session, frame, transmission.signal, group)
             self._send_event(session, event, transmission.report)
-        if draw_event(self._stream, self._settings.restamped_duplicate_probability):
+        if draw_event(self._random_generator, self._settings.restamped_duplicate_probability):
             self._schedule_restamped_duplicate(session, frame, uplink)
-        if draw_event(self._stream, self._settings.unknown_event_probability):
+        if draw_event(self._random_generator, self._settings.unknown_event_probability):
             self._send_event(session, self._encoder.encode_unknown_event(session))
         self.queue_service.draw_other_service_downlink(session)
         session.open_uplink = uplink
@@ -167,7 +169,7 @@ class NetworkServer(ABC):
         self, session: Session, frame: DataFrame, uplink: ReceivedUplink
     ) -> None:
         """A gateway with a slow backhaul delivers `frame` again, and the server gives it a new timestamp."""
-        delay_s = self._stream.uniform(0, self._settings.max_replay_delay_s)
+        delay_s = self._random_generator.uniform(0, self._settings.max_replay_delay_s)
         signal = uplink.transmission.signal
         signal = replace(signal, start_s=signal.start_s + delay_s, end_s=signal.end_s + delay_s)
         event = self._encoder.encode_uplink(session, frame, signal, uplink.receptions[-1:])
@@ -238,7 +240,7 @@ class NetworkServer(ABC):
         self, uplink: ReceivedUplink, gateway: Gateway, window: Window, frame: DataFrame | JoinAccept
     ) -> bool:
         """Pass `frame` to the gateway. Return False on a negative transmit acknowledgement."""
-        if draw_event(self._stream, self._settings.tx_failure_probability):
+        if draw_event(self._random_generator, self._settings.tx_failure_probability):
             return False
         payload = frame.payload if isinstance(frame, DataFrame) else None
         self.radio.transmit_downlink(

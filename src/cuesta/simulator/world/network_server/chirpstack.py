@@ -148,7 +148,7 @@ class ChirpStackServer(NetworkServer):
         window: Window,
         uplink: ReceivedUplink,
     ) -> None:
-        if draw_event(self._stream, self._settings.tx_ack_loss_probability):
+        if draw_event(self._random_generator, self._settings.tx_ack_loss_probability):
             return
         if item:
             session.queue.pop(0)
@@ -192,5 +192,5 @@ class ChirpStackServer(NetworkServer):
         spreading_factor = uplink.transmission.signal.data_rate.spreading_factor
         min_snr_db = REQUIRED_SNR_DB[spreading_factor] + PREFERRED_GATEWAY_MARGIN_DB
         if preferred := [gateway for gateway in gateways if snrs_db[gateway] >= min_snr_db]:
-            return self._stream.choice(preferred)
+            return self._random_generator.choice(preferred)
         return max(gateways, key=snrs_db.__getitem__, default=None)

@@ -57,18 +57,20 @@ class ChirpStackEncoder:
         self._region = context.region
         self._is_protobuf = context.scenario.network_server.webhook_format == "protobuf"
         self._missing_ns_time_probability = context.scenario.network_server.missing_ns_time_probability
-        self._stream = context.create_stream("identifiers")
+        self._random_generator = context.create_stream("identifiers")
         self._locations = context.list_gateway_locations()
-        self._application_ids = {ranch.ranch_id: draw_uuid(self._stream) for ranch in context.layout.ranches}
+        self._application_ids = {
+            ranch.ranch_id: draw_uuid(self._random_generator) for ranch in context.layout.ranches
+        }
 
     def encode_uplink(
         self, session: Session, frame: DataFrame, signal: UplinkSignal, receptions: list[GatewayReception]
     ) -> EncodedEvent:
         # Only the server's own gateway backend sets nsTime, so a roaming partner's receptions lack it.
-        is_roaming = draw_event(self._stream, self._missing_ns_time_probability)
+        is_roaming = draw_event(self._random_generator, self._missing_ns_time_probability)
         received_at = "" if is_roaming else _format_time(self._get_arrival_time(signal.end_s))
         fields = {
-            "deduplicationId": draw_uuid(self._stream),
+            "deduplicationId": draw_uuid(self._random_generator),
             "devAddr": session.device_address.lower(),
             "adr": False,
             "dr": self._region.uplink_data_rates.index(signal.data_rate),
@@ -83,14 +85,17 @@ class ChirpStackEncoder:
         return self._encode_event("up", session, fields)
 
     def encode_join(self, session: Session) -> EncodedEvent:
-        fields = {"deduplicationId": draw_uuid(self._stream), "devAddr": session.device_address.lower()}
+        fields = {
+            "deduplicationId": draw_uuid(self._random_generator),
+            "devAddr": session.device_address.lower(),
+        }
         return self._encode_event("join", session, fields)
 
     def encode_tx_ack(
         self, session: Session, item: QueueItem, gateway_eui: str, channel: Channel, delay_s: int
     ) -> EncodedEvent:
         fields = {
-            "downlinkId": self._stream.getrandbits(32),
+            "downlinkId": self._random_generator.getrandbits(32),
             "queueItemId": item.item_id,
             "fCntDown": session.downlink_counter,
             "gatewayId": gateway_eui.lower(),
@@ -112,7 +117,9 @@ class ChirpStackEncoder:
         return self._encode_event("log", session, {"level": "ERROR", "code": code, "context": context})
 
     def encode_unknown_event(self, session: Session) -> EncodedEvent:
-        return self._encode_event(self._stream.choice(("status", "location", "future")), session, {})
+        return self._encode_event(
+            self._random_generator.choice(("status", "location", "future")), session, {}
+        )
 
     def _build_rx_info(self, reception: GatewayReception, received_at: str, end_s: float) -> dict[str, Any]:
         gps_time = ""
@@ -120,7 +127,7 @@ class ChirpStackEncoder:
             gps_time = f"{convert_unix_to_gps_s(self._epoch + end_s + error_s):.3f}s"
         fields = {
             "gatewayId": reception.gateway.layout.eui.lower(),
-            "uplinkId": self._stream.getrandbits(16),
+            "uplinkId": self._random_generator.getrandbits(16),
             "nsTime": received_at,
             "timeSinceGpsEpoch": gps_time,
             "rssi": reception.rssi_dbm,

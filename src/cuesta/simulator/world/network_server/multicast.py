@@ -34,7 +34,7 @@ class MulticastScheduler(ABC):
         self._context = context
         self._events = context.events
         self._settings = context.scenario.network_server
-        self._stream = context.create_stream("multicast")
+        self._random_generator = context.create_stream("multicast")
         self._radio = server.radio
         self._queue_service = server.queue_service
 
@@ -70,7 +70,7 @@ class MulticastScheduler(ABC):
             start_s, request.channel.frequency_hz
         ):
             return None
-        if draw_event(self._stream, self._settings.tx_failure_probability):
+        if draw_event(self._random_generator, self._settings.tx_failure_probability):
             return "INTERNAL_ERROR"
         self._radio.transmit_group_frame(gateway, start_s, request.channel, request.phy_payload)
         return "OK"
@@ -121,7 +121,7 @@ class TtsMulticastScheduler(MulticastScheduler):
             is_scheduled = True
             session.last_transmit_at = request.transmit_at
             status = self._transmit_frame(gateway, request, start_s)
-            if status and not draw_event(self._stream, self._settings.tx_ack_loss_probability):
+            if status and not draw_event(self._random_generator, self._settings.tx_ack_loss_probability):
                 self._report_outcome(request, None if status == "OK" else "transmission")
         if not is_scheduled:
             self._report_outcome(request, "absolute_time" if connected_gateways else "fixed_paths")

@@ -24,7 +24,7 @@ class QueueService:
         self,
         context: CellContext,
         sessions: dict[str, Session],
-        stream: Random,
+        random_generator: Random,
         on_enqueue: Callable[[Session], None],
     ) -> None:
         self.is_online = True
@@ -38,7 +38,7 @@ class QueueService:
             for device in ranch.unregistered_devices
             if self._settings.has_other_tenant
         }
-        self._stream = stream
+        self._random_generator = random_generator
         self._on_enqueue = on_enqueue
         self._theoretical_arrival_times_s: dict[tuple[str, str], float] = {}
 
@@ -73,7 +73,8 @@ class QueueService:
         if _has_duplicate_id(session, request):
             return QueueResponse(409, delay_s)
         items = [
-            item if item.item_id else replace(item, item_id=draw_uuid(self._stream)) for item in request.items
+            item if item.item_id else replace(item, item_id=draw_uuid(self._random_generator))
+            for item in request.items
         ]
         self._events.schedule(
             self._events.time_s + delay_s, self._apply_request, session, replace(request, items=items)
@@ -94,10 +95,10 @@ class QueueService:
         return self._sessions[dev_eui].queue
 
     def draw_other_service_downlink(self, session: Session) -> None:
-        if draw_event(self._stream, self._settings.other_downlink_probability):
-            payload = self._stream.randbytes(_OTHER_SERVICE_PAYLOAD_BYTES)
-            item = QueueItem(OTHER_SERVICE_PORT, payload, "NORMAL", draw_uuid(self._stream))
-            time_s = self._events.time_s + self._stream.uniform(0, _MAX_OTHER_SERVICE_DELAY_S)
+        if draw_event(self._random_generator, self._settings.other_downlink_probability):
+            payload = self._random_generator.randbytes(_OTHER_SERVICE_PAYLOAD_BYTES)
+            item = QueueItem(OTHER_SERVICE_PORT, payload, "NORMAL", draw_uuid(self._random_generator))
+            time_s = self._events.time_s + self._random_generator.uniform(0, _MAX_OTHER_SERVICE_DELAY_S)
             self._events.schedule(time_s, self._push_other_item, session, item)
 
     def _is_available(self) -> bool:
@@ -105,9 +106,9 @@ class QueueService:
         return self.is_online and not outage_start_s <= self._events.time_s < outage_end_s
 
     def _draw_failure(self) -> QueueResponse | None:
-        if draw_event(self._stream, self._settings.queue_api_rate_limit_probability):
+        if draw_event(self._random_generator, self._settings.queue_api_rate_limit_probability):
             return QueueResponse(429)
-        if draw_event(self._stream, self._settings.queue_api_error_probability):
+        if draw_event(self._random_generator, self._settings.queue_api_error_probability):
             return QueueResponse(503, self._delay_s)
         return None
 

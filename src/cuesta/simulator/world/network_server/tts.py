@@ -59,10 +59,10 @@ class TtsServer(NetworkServer):
 
     def _receive_uplink(self, transmission: Transmission, receptions: list[GatewayReception]) -> None:
         receptions = [
-            self.get_clock(each.gateway).record_uplink(each)
-            if each.gateway.layout.gps_time_error_s is None
-            else each
-            for each in receptions
+            self.get_clock(reception.gateway).record_uplink(reception)
+            if reception.gateway.layout.gps_time_error_s is None
+            else reception
+            for reception in receptions
         ]
         super()._receive_uplink(transmission, receptions)
 
@@ -116,7 +116,9 @@ class TtsServer(NetworkServer):
 
     def _finish_item(self, session: Session, frame_counter: int, is_transmitted: bool | None) -> None:
         item = session.queue.pop(0)
-        if is_transmitted is None or draw_event(self._stream, self._settings.tx_ack_loss_probability):
+        if is_transmitted is None or draw_event(
+            self._random_generator, self._settings.tx_ack_loss_probability
+        ):
             return
         device = identify_device(session)
         if is_transmitted:

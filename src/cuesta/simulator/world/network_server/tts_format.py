@@ -72,7 +72,7 @@ class TtsEncoder:
         self._epoch = context.epoch
         self._get_server_time = context.get_server_time
         self._get_arrival_time = context.get_arrival_time
-        self._stream = context.create_stream("identifiers")
+        self._random_generator = context.create_stream("identifiers")
         self._locations = [
             msgspec.Raw(msgspec.json.encode(item)) for item in context.list_gateway_locations()
         ]
@@ -115,7 +115,7 @@ class TtsEncoder:
         return self._encode_message("downlink_failed", device, "downlink_failed", message)
 
     def encode_unknown_event(self, session: Session) -> EncodedEvent:
-        field_name = self._stream.choice(("service_data", "location_solved", "future_message"))
+        field_name = self._random_generator.choice(("service_data", "location_solved", "future_message"))
         return self._encode_message("unknown", identify_device(session), field_name, {"service": "simulator"})
 
     def _encode_message(

@@ -27,7 +27,9 @@ class TtsGatewayClock:
         self._context = context
         self._settings = context.scenario.network_server
         self._gateway = gateway
-        self._stream = context.create_stream("backhaul", gateway.layout.eui, str(gateway.restart_count))
+        self._random_generator = context.create_stream(
+            "backhaul", gateway.layout.eui, str(gateway.restart_count)
+        )
         self._uplinks: deque[tuple[float, float]] = deque(maxlen=_MAX_UPLINK_COUNT)  # Arrival and end times.
         self._round_trips: deque[tuple[float, float]] = deque(maxlen=_MAX_ROUND_TRIP_COUNT)  # Time, duration.
         self._frame_count = len(gateway.result.frames)
@@ -53,7 +55,7 @@ class TtsGatewayClock:
     def _list_round_trips(self) -> list[float]:
         time_s, frames = self._context.events.time_s, self._gateway.result.frames
         for frame in () if self._settings.basics_station else frames[self._frame_count :]:
-            if not draw_event(self._stream, self._settings.tx_ack_loss_probability):
+            if not draw_event(self._random_generator, self._settings.tx_ack_loss_probability):
                 duration_s = self._draw_delay_s() + self._draw_delay_s()
                 self._round_trips.append((min(frame.start_s, time_s), duration_s))
         self._frame_count = len(frames)
@@ -63,4 +65,4 @@ class TtsGatewayClock:
 
     def _draw_delay_s(self) -> float:
         settings = self._settings
-        return settings.backhaul_delay_s + settings.backhaul_jitter_s * self._stream.expovariate(1)
+        return settings.backhaul_delay_s + settings.backhaul_jitter_s * self._random_generator.expovariate(1)

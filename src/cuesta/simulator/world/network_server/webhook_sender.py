@@ -17,13 +17,13 @@ class WebhookSender:
     def __init__(self, context: CellContext) -> None:
         self._events = context.events
         self._settings = context.scenario.network_server
-        self._stream = context.create_stream("webhooks")
+        self._random_generator = context.create_stream("webhooks")
         self._failure_counts: Counter[str] = Counter()
         self._disabled_until_s: dict[str, float] = {}
         self._crash_time_s = -inf
 
     def send_webhook(self, webhook: Webhook) -> None:
-        if draw_event(self._stream, self._settings.reorder_probability):
+        if draw_event(self._random_generator, self._settings.reorder_probability):
             self._delay_webhook(webhook, self._draw_replay_delay())
         else:
             self._emit_webhook(webhook)
@@ -33,7 +33,9 @@ class WebhookSender:
             self._handle_failure(webhook)
             return
         self._failure_counts[webhook.ranch_id] = 0
-        if not webhook.is_duplicate and draw_event(self._stream, self._settings.duplicate_probability):
+        if not webhook.is_duplicate and draw_event(
+            self._random_generator, self._settings.duplicate_probability
+        ):
             self._delay_webhook(replace(webhook, attempt=1, is_duplicate=True), self._draw_replay_delay())
 
     def discard_webhooks(self) -> None:
@@ -50,7 +52,7 @@ class WebhookSender:
             self._delay_webhook(retry, settings.retry_delays_s[webhook.attempt - 1])
 
     def _draw_replay_delay(self) -> float:
-        return self._stream.uniform(0, self._settings.max_replay_delay_s)
+        return self._random_generator.uniform(0, self._settings.max_replay_delay_s)
 
     def _delay_webhook(self, webhook: Webhook, delay_s: float) -> None:
         self._events.schedule(self._events.time_s + delay_s, self._emit_delayed_webhook, webhook)
