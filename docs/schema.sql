@@ -1129,6 +1129,8 @@ ALTER TABLE ONLY watermark_epochs
 
 CREATE INDEX access_log_by_ranch ON access_log USING btree (ranch_id, entry_id);
 
+CREATE INDEX airtime_reserves_by_process ON airtime_reserves USING btree (process_id, fraction);
+
 CREATE INDEX announced_risks_by_change ON announced_risks USING btree (change_id);
 
 CREATE INDEX announced_risks_by_ranch ON announced_risks USING btree (ranch_id);

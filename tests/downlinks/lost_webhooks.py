@@ -193,6 +193,6 @@ class LostWebhookWorld:
                     uplink_order=contact.uplink_order,
                 )
             owner.start_task(owner.load_changes)
-            owner.start_task(owner.leases.report_airtime)
+            owner.start_task(owner.report_airtime)
             owner.start_task(owner.counter_reads.read_overdue_devices)
             await asyncio.sleep(0.9)

@@ -11,6 +11,7 @@ from cuesta.node.delivery.groups import GroupRunner
 from cuesta.node.delivery.network_server import NetworkServer
 from cuesta.node.gateways.counter_reads import CounterReads
 from cuesta.node.gateways.leases import AirtimeLeases
+from cuesta.node.gateways.reserve import AirtimeReserve
 from cuesta.node.membership.ownership import Ownership
 from cuesta.node.networks.table import NetworkTable
 from cuesta.node.observability.metrics import Metrics
@@ -62,7 +63,8 @@ class Node:
             lambda ranch: self.writers.start_removals(ranch),
             networks=networks,
         )
-        self.leases = AirtimeLeases(database, ranches, Ownership("node:1"), tasks, clock)
+        self._reserve = AirtimeReserve(database, ranches.gateway_table, Ownership("node:1"))
+        self.leases = AirtimeLeases(database, ranches, self._reserve, tasks, clock)
         first_contacts = SimpleNamespace(save_contact=self._save_first_contact)
         self.writers = QueueWriters(server, self.leases, first_contacts, clock, tasks, _METRICS)
         self.counter_reads = CounterReads(ranches, server, tasks, clock)
@@ -88,6 +90,10 @@ class Node:
         for ranch in self.ranches.list_all():
             if ranch.is_stale or ranch.revision != self._world.store.revision:
                 await asyncio.wait([self.ranches.start_load(ranch)])
+
+    async def report_airtime(self):
+        await self._reserve.renew_due_shares()
+        await self.leases.report_airtime()
 
     async def crash(self):
         self.is_running = False

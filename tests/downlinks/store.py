@@ -4,7 +4,7 @@ import time
 from collections import defaultdict
 from contextlib import contextmanager
 from contextvars import ContextVar
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
 from msgspec import structs
 
@@ -32,8 +32,9 @@ class Store:
         with (
             patch("cuesta.node.ranches.registry.load_ranch", self.load_ranch),
             patch("cuesta.node.gateways.leases.exchange_airtime", self.exchange_airtime),
-            patch("cuesta.node.gateways.leases.renew_reserve", self.renew_reserve),
-            patch("cuesta.node.gateways.leases.release_reserve", self.release_reserve),
+            patch("cuesta.node.gateways.reserve.renew_shares", self.renew_shares),
+            patch("cuesta.node.gateways.reserve.release_shares", self.release_shares),
+            patch("cuesta.node.gateways.reserve.delete_expired_shares", AsyncMock()),
         ):
             yield
 
@@ -60,8 +61,8 @@ class Store:
     async def exchange_airtime(self, database, process_id, reports):
         return await self._call(lambda: [self._grant_lease(process_id, report) for report in reports])
 
-    async def renew_reserve(
-        self, database, process_id, ranch_ids, max_fraction, total_fraction, charge_duration_s
+    async def renew_shares(
+        self, database, process_id, scopes, max_fraction, total_fraction, charge_duration_s
     ):
         def grant_reserve():
             free_fraction = total_fraction - sum(self.reserve_fractions.values())
@@ -69,7 +70,7 @@ class Store:
 
         return {None: await self._call(grant_reserve)}
 
-    async def release_reserve(self, database, process_id):
+    async def release_shares(self, database, process_id):
         await self._call(lambda: self.reserve_fractions.pop(process_id))
 
     def _grant_lease(self, process_id, report):

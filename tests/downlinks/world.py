@@ -217,7 +217,7 @@ class World:
         while True:
             for node in self._nodes:
                 node.start_task(node.load_changes)
-                node.start_task(node.leases.report_airtime)
+                node.start_task(node.report_airtime)
             await asyncio.sleep(30 if self.network.is_healthy else 7)
 
     async def _save_edit(self):

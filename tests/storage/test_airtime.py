@@ -1,7 +1,6 @@
 """Node processes that share one gateway through the database."""
 
 import asyncio
-from collections import defaultdict
 from datetime import UTC, datetime, timedelta
 from random import Random
 from unittest.mock import AsyncMock, Mock
@@ -16,21 +15,16 @@ from cuesta.domain.airtime import LEASE_CHARGE_DURATION_S, LEASE_DURATION_S
 from cuesta.lorawan.airtime import DataRate
 from cuesta.lorawan.regions import EU868, Channel
 from cuesta.lorawan.server_records import GatewayHour, GatewayLog, LoggedDownlink
-from cuesta.node.gateways.leases import AirtimeLeases
 from cuesta.node.gateways.measurements import MEASUREMENT_INTERVAL_S, measure_airtime
-from cuesta.node.membership.ownership import Ownership
 from cuesta.reconciler.airtime.assumptions import Measurement
 from cuesta.reconciler.airtime.charges import Charges
-from cuesta.reconciler.airtime.gateways import GatewayTable
 from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.airtime.reservation import Reservation
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.service.membership.placement import CellPlacement, Placement
 from cuesta.storage.backups.backup import finish_archive_restore, restore_backup, write_backup
-from cuesta.storage.gateways.airtime import exchange_airtime, release_reserve, renew_reserve
-from cuesta.storage.gateways.links import GatewayContact, write_gateway_contacts
-from cuesta.storage.ranches.ranch_records import put_ranch
+from cuesta.storage.gateways.airtime import exchange_airtime
 from cuesta.storage.restore.restored_airtime import backdate_airtime_loss
+from tests.storage.test_reserve import renew_share
 from tests.support.storage import FLEET_KEY
 
 FRAME_S = 0.37
@@ -126,84 +120,6 @@ async def test_without_the_database_a_node_spends_its_lease_until_it_expires_and
     assert process.send_frames(LEASE_DURATION_S - 1, 5) == 5
     assert process.send_frames(LEASE_DURATION_S, 5) == 0
     assert process.send_frames(LEASE_DURATION_S, 5, reserve_fraction=0.025) == 2
-
-
-async def renew_share(database, process_id, *limits):
-    """Return the process's share of all gateways."""
-    return (await renew_reserve(database, process_id, None, *limits)).get(None, 0)
-
-
-async def link_gateways(database, gateway_ids_by_ranch):
-    for ranch_id, gateway_ids in gateway_ids_by_ranch.items():
-        await put_ranch(database, ranch_id, ranch_id)
-        contacts = [GatewayContact(ranch_id, key, 1, 1, None, None, None) for key in gateway_ids]
-        await write_gateway_contacts(database, contacts)
-
-
-async def test_the_owner_and_the_standby_of_each_gateway_get_a_full_share_in_a_large_cluster(database):
-    await link_gateways(database, {f"ranch-{index}": [f"gateway-{index}"] for index in range(12)})
-    for index in range(12):
-        held = [index, (index + 1) % 12]
-        shares = await renew_reserve(database, uuid4(), [f"ranch-{key}" for key in held], 0.01, 0.04, 60)
-        assert shares == {f"gateway-{key}": 0.01 for key in held}
-
-
-@pytest.mark.parametrize("seed", range(3))
-async def test_no_gateway_is_overcommitted_by_shares_of_any_scope(database, seed):
-    gateway_ids_by_ranch = {"a": ["a", "ab"], "b": ["ab", "bc"], "c": ["bc"]}
-    await link_gateways(database, gateway_ids_by_ranch)
-    random_generator = Random(seed)
-    granted = {uuid4(): defaultdict(float) for _ in range(10)}
-    for _ in range(40):
-        process_id = random_generator.choice(list(granted))
-        ranch_ids = random_generator.choice([None, ["a"], ["b"], ["c"], ["a", "c"], []])
-        shares = await renew_reserve(database, process_id, ranch_ids, 0.01, 0.04, 60)
-        for scope, fraction in shares.items():
-            assert fraction >= granted[process_id][scope]
-            granted[process_id][scope] = fraction
-    for gateway_id in ("a", "ab", "bc"):
-        assert 0.03 < sum(max(shares[gateway_id], shares[None]) for shares in granted.values()) <= 0.04
-
-
-async def test_a_renewal_rewrites_a_share_only_before_its_charge_would_end_too_early(database):
-    process_id = uuid4()
-    expiry_times = []
-    for charge_duration_s in (60, 60, 3600):
-        await renew_share(database, process_id, 0.01, 0.04, charge_duration_s)
-        [(expiry_time, remaining)] = await database.fetch(
-            "SELECT charged_until, charged_until - now() FROM airtime_reserves"
-        )
-        assert remaining.total_seconds() > charge_duration_s
-        expiry_times.append(expiry_time)
-    assert expiry_times[0] == expiry_times[1] < expiry_times[2]
-
-
-@pytest.mark.parametrize(("node_count", "expected"), [(3, [True, True, True]), (8, [True, False, False])])
-async def test_a_node_of_a_large_cluster_pays_from_the_reserve_only_for_its_own_gateways(
-    database, node_count, expected
-):
-    await link_gateways(database, {"held": ["own"], "other": ["foreign"]})
-    ownership = Ownership("0")
-    cells = {"held": CellPlacement("held", ("1", "0")), "other": CellPlacement("other", ("1", "2"))}
-    ownership.set_placement(Placement(1, cells), map(str, range(node_count)))
-    table = GatewayTable(DeliverySettings(network_server="chirpstack"), is_shared=True)
-    ranches = Mock(gateway_table=table, is_store_available=False)
-    leases = AirtimeLeases(database, ranches, ownership, Mock(), Mock(get_time=lambda _: 0.0))
-    await leases.renew_reserve()
-    reservations = [
-        Reservation((), {table[gateway_id].get_account(EU868.sub_bands[0]): 0.3}, 3600)
-        for gateway_id in ("own", "foreign", "new")
-    ]
-    assert [await leases.pay_reservation("held", reservation) for reservation in reservations] == expected
-
-
-async def test_reserve_is_never_overcommitted_by_restarts(database):
-    process_ids = [uuid4() for _ in range(8)]
-    fractions = [await renew_share(database, process_id, 0.01, 0.04, 60) for process_id in process_ids]
-    assert fractions[:3] == pytest.approx([0.01] * 3)
-    assert sum(fractions) <= 0.04
-    await release_reserve(database, process_ids[0])
-    assert await renew_share(database, process_ids[-1], 0.01, 0.04, 60) > 0.005
 
 
 async def spend_airtime(database, now, max_count=100):

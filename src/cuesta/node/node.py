@@ -347,7 +347,6 @@ class Node:
                 await self.networks.poll_store(self.database)
                 await self._coordinator.load_placement()
                 await self._load_ranches()
-                await self._gateways.leases.renew_reserve()
                 if self.ranches.is_store_available:
                     await self.peers.connect_now()
                     return

@@ -1,27 +1,24 @@
 """Reports this node's airtime to the database, and renews its leases before they run out."""
 
 import asyncio
-import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from uuid import uuid4
 
-from cuesta.domain.airtime import LEASE_CHARGE_DURATION_S, LEASE_DURATION_S
+from cuesta.domain.airtime import LEASE_DURATION_S
 from cuesta.domain.clock import Clock
 from cuesta.domain.timestamps import MAX_WEBHOOK_LATENCY_S
-from cuesta.node.membership.ownership import Ownership
+from cuesta.node.gateways.reserve import AirtimeReserve
 from cuesta.node.ranches.registry import Ranches
 from cuesta.node.runtime.batching import Batcher
-from cuesta.reconciler.airtime.ledger import RESERVE_FRACTION, AirtimeAccount
+from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.airtime.reservation import Reservation
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import StoreUnavailableError
-from cuesta.storage.gateways.airtime import ReserveShares, exchange_airtime, release_reserve, renew_reserve
+from cuesta.storage.gateways.airtime import exchange_airtime
 
 REPORT_INTERVAL_S = 0.5
-_RESERVE_RENEWAL_INTERVAL_S = 30.0
-_RESERVE_SHARE_COUNT = 4  # The shares are for three nodes and for one that has crashed within the hour.
 _BATCH_SIZE = 100  # Building a batch blocks the event loop for a few milliseconds.
 # An enqueue without a lease waits for the first of these, then tries the reserve, and then waits for the
 # second. ChirpStack's default leaves 100 ms for the enqueue.
@@ -30,9 +27,14 @@ _LEASE_TIMEOUTS_S = (0.05, 0.5)
 
 class AirtimeLeases:
     def __init__(
-        self, database: Database, ranches: Ranches, ownership: Ownership, tasks: BackgroundTasks, clock: Clock
+        self,
+        database: Database,
+        ranches: Ranches,
+        reserve: AirtimeReserve,
+        tasks: BackgroundTasks,
+        clock: Clock,
     ) -> None:
-        self._ownership = ownership
+        self._reserve = reserve
         self._database = database
         self._ranches = ranches
         self._clock = clock
@@ -42,8 +44,6 @@ class AirtimeLeases:
             self._renew_leases, tasks, min_interval_s=0.0
         )
         self._scan_times: dict[str, float] = {}  # Only a lease that was used since then can have become low.
-        self._reserve_shares: ReserveShares = {}
-        self._reserve_renewed_at = 0.0
 
     async def pay_reservation(self, ranch_id: str, reservation: Reservation) -> bool:
         """Obtain the leases that `reservation` lacks, and return whether its downlink may be written."""
@@ -60,12 +60,9 @@ class AirtimeLeases:
 
     def _get_reserve_fraction(self, reservation: Reservation, now: float) -> float:
         """Return the smallest share of the gateways whose leases cannot pay `reservation`."""
-        if time.time() >= self._reserve_renewed_at + LEASE_DURATION_S:
-            return 0.0
-        shares = self._reserve_shares
         return min(
             (
-                shares.get(account.gateway_id, shares.get(None, 0.0))
+                self._reserve.get_fraction(account.gateway_id)
                 for account, airtime_s in reservation.airtimes_s.items()
                 if airtime_s > account.get_lease_s(now)
             ),
@@ -74,7 +71,6 @@ class AirtimeLeases:
 
     async def report_airtime(self) -> None:
         """Report the accounts that are due, and give up the leases of those that are no longer used."""
-        await self.renew_reserve()
         pending_counts = {
             ranch.ranch_id: ranch.reconciler.pending_count
             for ranch in self._ranches.list_all()
@@ -99,38 +95,18 @@ class AirtimeLeases:
                     due[account] = ranch_id
         await self._exchange_batches(due, in_use)
 
-    async def renew_reserve(self) -> None:
-        now = time.time()
-        if (
-            self._ranches.gateway_table.is_leased
-            and now > self._reserve_renewed_at + _RESERVE_RENEWAL_INTERVAL_S
-        ):
-            # A share of all gateways also covers one that is first heard during an outage.
-            has_few_nodes = self._ownership.count_nodes() < _RESERVE_SHARE_COUNT
-            self._reserve_shares = await renew_reserve(
-                self._database,
-                self._process_id,
-                None if has_few_nodes else self._ownership.list_held(),
-                RESERVE_FRACTION / _RESERVE_SHARE_COUNT,
-                RESERVE_FRACTION,
-                LEASE_CHARGE_DURATION_S,
-            )
-            self._reserve_renewed_at = now
-
     async def release_leases(self) -> None:
         """Leave all unspent airtime to the other nodes. Call after the last enqueue."""
         due: dict[AirtimeAccount, str] = {}
         for ranch_id, gateways in self._ranches.gateways.items():
             linked = [account for link in gateways.values() for account in link.gateway.accounts.values()]
             due |= dict.fromkeys([*linked, *gateways.account_use_times], ranch_id)
-        has_reserve = self._reserve_renewed_at > 0
-        self._reserve_shares = {}
         await self._exchange_batches(due, in_use=set())
-        if has_reserve and not any(
+        if not any(
             account.paid_from_reserve.get_total_s(self._clock.get_time(ranch_id))
             for account, ranch_id in due.items()
         ):
-            await release_reserve(self._database, self._process_id)
+            await self._reserve.release_shares()
 
     async def _renew_leases(self, reservations: list[tuple[str, Reservation]]) -> Sequence[None]:
         with suppress(StoreUnavailableError):

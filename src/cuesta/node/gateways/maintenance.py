@@ -4,7 +4,7 @@ import time
 
 from cuesta.domain.clock import Clock
 from cuesta.node.delivery.network_server import NetworkServer
-from cuesta.node.gateways import leases, links, measurements, senders
+from cuesta.node.gateways import leases, links, measurements, reserve, senders
 from cuesta.node.gateways.counter_reads import OVERDUE_READ_INTERVAL_S, CounterReads
 from cuesta.node.gateways.followed_logs import FollowedLogs
 from cuesta.node.membership.coordinator import Coordinator
@@ -28,7 +28,8 @@ class GatewayMaintenance:
         tasks: BackgroundTasks,
         clock: Clock,
     ) -> None:
-        self.leases = leases.AirtimeLeases(database.urgent, ranches, ownership, tasks, clock)
+        self._reserve = reserve.AirtimeReserve(database.urgent, ranches.gateway_table, ownership)
+        self.leases = leases.AirtimeLeases(database.urgent, ranches, self._reserve, tasks, clock)
         self.counter_reads = CounterReads(ranches, server, tasks, clock)
         self._links = links.GatewayLinks(database, ranches, coordinator, clock)
         self._followed_logs = FollowedLogs(ranches, server, tasks, clock)
@@ -43,6 +44,7 @@ class GatewayMaintenance:
 
     def start_tasks(self) -> None:
         self._tasks.start_periodic(self._report_airtime, leases.REPORT_INTERVAL_S)
+        self._tasks.start_periodic(self._reserve.renew_due_shares, reserve.CHECK_INTERVAL_S)
         self._tasks.start_periodic(self._links.write_new_links, links.NEW_LINK_INTERVAL_S)
         self._tasks.start_periodic(self._links.poll_store, links.POLL_INTERVAL_S)
         self._start_measurements()

@@ -1,4 +1,4 @@
-"""Records the airtime that node processes spend, and grants their leases and their shares of the reserve."""
+"""Records the airtime that node processes spend, and grants their leases."""
 
 from collections import defaultdict
 from collections.abc import Sequence
@@ -6,18 +6,16 @@ from uuid import UUID
 
 from cuesta.domain.airtime import AirtimeGrant, AirtimeReport, ProcessAirtime, grant_lease
 from cuesta.protocol.capabilities import MIN_DOWNLINK_BYTES, Capabilities
-from cuesta.storage.connection.database import Database
+from cuesta.storage.connection.database import Connection, Database
 
 _LOCK_CLASS = int.from_bytes(b"air")
 
-_LOCK_GATEWAYS = f"""
-    SELECT pg_advisory_xact_lock({_LOCK_CLASS}, key)
-    FROM (SELECT DISTINCT hashtext(unnest($1::text[])) AS key ORDER BY 1) AS keys
+_LOCK_GATEWAYS = """
+    SELECT pg_advisory_xact_lock($1, key)
+    FROM (SELECT DISTINCT hashtext(unnest($2::text[])) AS key ORDER BY 1) AS keys
 """
 # A restore has lost the records of any lease that is older than this.
-_SELECT_LOSS_AGE = (
-    "SELECT coalesce(date_part('epoch', now() - airtime_lost_at), 'infinity') FROM installation"
-)
+SELECT_LOSS_AGE = "SELECT coalesce(date_part('epoch', now() - airtime_lost_at), 'infinity') FROM installation"
 _SELECT_OTHER_CHARGES = """
     WITH batch AS (
         SELECT * FROM unnest($1::text[], $2::int4[], $3::float8[]) AS batch (gateway_id, sub_band_hz, now)
@@ -34,39 +32,6 @@ _REPLACE_CHARGES = """
         expiry_times = excluded.expiry_times, airtimes_s = excluded.airtimes_s,
         assumed_expiry_times = excluded.assumed_expiry_times, assumed_airtimes_s = excluded.assumed_airtimes_s
 """
-# A share is charged for this much longer than required, so that few renewals have to rewrite it.
-_RESERVE_MARGIN_S = 300
-_GRANT_SHARES = f"""
-    WITH granted AS (
-        SELECT scope, greatest(own.fraction, least($3, greatest(0, $4 - taken) / 2)) AS fraction,
-            own.fraction AS stored_fraction, own.charged_until
-        FROM ({{scopes}}) AS scopes (scope)
-        LEFT JOIN airtime_reserves own ON process_id = $1 AND {{is_own}}, LATERAL (
-            SELECT coalesce(sum(fraction), 0) AS taken FROM (
-                SELECT max(fraction) AS fraction FROM airtime_reserves
-                WHERE process_id <> $1 AND {{overlaps}} GROUP BY process_id
-            ) AS shares
-        ) AS others
-    ), written AS (
-        INSERT INTO airtime_reserves (process_id, gateway_id, fraction, charged_until)
-        SELECT $1, scope, fraction, now() + make_interval(secs => $5::float8 + {_RESERVE_MARGIN_S})
-        FROM granted
-        WHERE fraction IS DISTINCT FROM stored_fraction OR charged_until < now() + make_interval(secs => $5)
-        ON CONFLICT (gateway_id, process_id) DO UPDATE
-        SET fraction = excluded.fraction, charged_until = excluded.charged_until
-    )
-    SELECT scope, fraction FROM granted
-"""
-_ALL_GATEWAYS = {
-    "scopes": "SELECT NULL::text WHERE $2::text[] IS NULL",
-    "is_own": "gateway_id IS NULL",
-    "overlaps": "true",
-}
-_LINKED_GATEWAYS = {
-    "scopes": "SELECT DISTINCT gateway_id FROM gateway_links WHERE ranch_id = ANY ($2)",
-    "is_own": "gateway_id = scope",
-    "overlaps": "(gateway_id = scope OR gateway_id IS NULL)",
-}
 # Each step finds the next value in the index.
 _SELECT_CAPABILITIES = """
     WITH RECURSIVE found (value) AS (
@@ -78,7 +43,9 @@ _SELECT_CAPABILITIES = """
     SELECT value FROM found WHERE value NOTNULL
 """
 
-ReserveShares = dict[str | None, float]  # Fractions of the allowance, by gateway id. None is every gateway.
+
+async def lock_gateways(connection: Connection, lock_class: int, gateway_ids: Sequence[str | None]) -> None:
+    await connection.execute(_LOCK_GATEWAYS, lock_class, gateway_ids)
 
 
 async def exchange_airtime(
@@ -89,7 +56,7 @@ async def exchange_airtime(
     gateway_ids, sub_bands_hz = zip(*keys, strict=True)
     others: defaultdict[tuple[str, int], list[ProcessAirtime]] = defaultdict(list)
     async with database.write(reuses_plans=True) as connection:
-        await connection.execute(_LOCK_GATEWAYS, gateway_ids)
+        await lock_gateways(connection, _LOCK_CLASS, gateway_ids)
         for row in await connection.fetch(
             _SELECT_OTHER_CHARGES, gateway_ids, sub_bands_hz, [report.now for report in reports], process_id
         ):
@@ -98,7 +65,7 @@ async def exchange_airtime(
             others[row["gateway_id"], row["sub_band_hz"]].append(
                 ProcessAirtime(charges, list(assumed), lease)
             )
-        loss_age_s = await connection.fetchval(_SELECT_LOSS_AGE)
+        loss_age_s = await connection.fetchval(SELECT_LOSS_AGE)
         grants, rows = [], []
         for key, report in zip(keys, reports, strict=True):
             grant, stored = grant_lease(report, others[key], loss_age_s)
@@ -110,41 +77,7 @@ async def exchange_airtime(
     return grants
 
 
-async def renew_reserve(
-    database: Database,
-    process_id: UUID,
-    ranch_ids: Sequence[str] | None,
-    max_fraction: float,
-    total_fraction: float,
-    charge_duration_s: float,
-) -> ReserveShares:
-    """Return the process's shares of the gateways of `ranch_ids`, or of all gateways if that is None.
-
-    A share is at most half of what the other processes leave. Only a restore lowers it.
-    """
-    async with database.write() as connection:
-        await connection.execute("SELECT pg_advisory_xact_lock($1)", _LOCK_CLASS)
-        await connection.execute("DELETE FROM airtime_reserves WHERE charged_until < now()")
-        if await connection.fetchval(_SELECT_LOSS_AGE) < charge_duration_s:
-            return {}
-        rows = await connection.fetch(
-            _GRANT_SHARES.format(**_ALL_GATEWAYS if ranch_ids is None else _LINKED_GATEWAYS),
-            process_id,
-            ranch_ids,
-            max_fraction,
-            total_fraction,
-            charge_duration_s,
-        )
-    return {row[0]: row[1] for row in rows}
-
-
 async def fetch_max_downlink_bytes(database: Database) -> int:
     """Return the longest downlink that any collar has announced that it accepts."""
     rows = await database.fetch(_SELECT_CAPABILITIES)
     return max((Capabilities.from_int(row[0]).max_downlink_bytes for row in rows), default=MIN_DOWNLINK_BYTES)
-
-
-async def release_reserve(database: Database, process_id: UUID) -> None:
-    """Call only if the process has spent none of it in the last hour."""
-    async with database.write() as connection:
-        await connection.execute("DELETE FROM airtime_reserves WHERE process_id = $1", process_id)
