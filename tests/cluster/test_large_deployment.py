@@ -12,6 +12,7 @@ import pytest
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import read_environment
 from cuesta.deploy.hosts.installation import validate_host_directory
+from cuesta.deploy.hosts.layout import DATABASE_START_PATH
 from cuesta.deploy.hosts.rendering import remove_added_host, write_deployment
 from tests.cluster.test_deployment import HOSTS, read_files, write_key_pair
 
@@ -72,6 +73,17 @@ def test_each_host_gets_only_the_services_and_secrets_of_its_roles(tmp_path):
     assert "worker_processes 4;" in nginx_config
     patroni_config = (database / "etc/cuesta/database/patroni.yml").read_text()
     assert set(re.findall(r"all all (\S+)/32", patroni_config)) == {*HOSTS, "127.0.2.1", "127.0.2.2"}
+
+
+@pytest.mark.parametrize(("nodes_per_host", "expected_size"), [(3, None), (4, "4GB"), (8, "8GB")])
+def test_many_nodes_keep_the_wal_that_a_rewind_needs(tmp_path, nodes_per_host, expected_size):
+    node_hosts = [host | {"nodes": nodes_per_host} for host in NODE_HOSTS]
+    render_hosts(tmp_path, DATABASE_HOSTS + node_hosts + BALANCER_HOSTS)
+    directory = tmp_path / HOSTS[0] / "etc/cuesta/database"
+    assert f" wal_keep_size: {expected_size or '1GB'}\n" in (directory / "patroni.yml").read_text()
+    # A running cluster takes the value from here.
+    start_config = msgspec.json.decode((directory / DATABASE_START_PATH.name).read_bytes())
+    assert start_config["required_parameters"].get("wal_keep_size") == expected_size
 
 
 def test_the_manuals_example_renders_with_resolved_names(tmp_path, monkeypatch):

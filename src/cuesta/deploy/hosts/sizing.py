@@ -1,4 +1,4 @@
-"""Sizes PostgreSQL to the host on which it is installed."""
+"""Sizes PostgreSQL to the host on which it is installed, and to the number of backend nodes."""
 
 import json
 import re
@@ -7,6 +7,8 @@ from cuesta.deploy.configuration import POSTGRESQL_PARAMETERS
 
 _GIB = 2**30
 _MAX_CACHE_GIB = 16  # The rows that five million collars keep changing take less.
+# At the dawn peak, so many nodes write this much WAL in two checkpoint intervals. A step restarts the store.
+_WAL_STEP_NODE_COUNT, _WAL_STEP_GIB = 8, 4
 _LOCAL_PARAMETERS = re.compile(r"^(  parameters: )(\{.*\})$", re.MULTILINE)
 
 
@@ -23,6 +25,16 @@ def compute_parameters(memory_bytes: int, disk_bytes: int) -> dict[str, str]:
     if wal_size := parameters.get("max_wal_size"):  # A standby's absence then still spans a checkpoint.
         parameters["max_slot_wal_keep_size"] = wal_size
     return parameters
+
+
+def compute_wal_retention(node_count: int) -> dict[str, str]:
+    """Return `wal_keep_size`, if `node_count` needs more than the 1GB of patroni.yml.
+
+    A former primary is rewound with its own WAL from the last checkpoint before the failover. A later
+    checkpoint, such as that of its shutdown, removes that WAL unless this parameter keeps it.
+    """
+    size_gib = node_count // _WAL_STEP_NODE_COUNT * _WAL_STEP_GIB
+    return {"wal_keep_size": f"{size_gib}GB"} if size_gib else {}
 
 
 def add_local_parameters(patroni_config: str, parameters: dict[str, str]) -> str:

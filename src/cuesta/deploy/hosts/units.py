@@ -31,6 +31,7 @@ from cuesta.deploy.files import format_environment
 from cuesta.deploy.hosts import layout
 from cuesta.deploy.hosts.inventory import Host, Inventory
 from cuesta.deploy.hosts.layout import BIN_DIRECTORY, CONFIG_ROOT, PORTS, STATE_ROOT
+from cuesta.deploy.hosts.sizing import compute_wal_retention
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 from cuesta.deploy.recovery.etcd_start import EtcdAddresses, EtcdStartConfig
 from cuesta.deploy.recovery.peer import Peer
@@ -183,8 +184,10 @@ class Deployment:
             api=self._get_endpoint(index, "patroni"),
             postgres=self._get_endpoint(index, "postgres"),
             etcd_addresses=self._list_addresses("etcd_client"),
-            client_hosts=[host.address for host in self.inventory.hosts if host.database or host.nodes],
-            parameters=POSTGRESQL_PARAMETERS | {"max_connections": str(self.inventory.max_connections)},
+            client_hosts=[each.address for each in self.inventory.hosts if each.database or each.nodes],
+            parameters=POSTGRESQL_PARAMETERS
+            | {"max_connections": str(self.inventory.max_connections)}
+            | self._compute_wal_retention(),
             secrets=self.secrets,
             local_parameters=TLS_PARAMETERS | (build_archive_parameters(archive) if archive else {}),
             bin_directory=BIN_DIRECTORY,
@@ -221,8 +224,11 @@ class Deployment:
             local_node=peers.pop(f"database-{index}"),
             peers=peers,
             identity=self.identity,
-            required_parameters=TLS_PARAMETERS,
+            required_parameters=TLS_PARAMETERS | self._compute_wal_retention(),
         )
+
+    def _compute_wal_retention(self) -> dict[str, str]:
+        return compute_wal_retention(len(self.inventory.list_node_addresses()))
 
     def _build_backend_unit(self, host: Host, index: int) -> Unit:
         """The nodes of a host share their files, so that adding one restarts no other."""

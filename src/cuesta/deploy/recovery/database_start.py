@@ -40,7 +40,7 @@ class DatabaseStartConfig(msgspec.Struct, frozen=True):
     """The other database nodes, by name."""
     identity: TlsIdentity
     required_parameters: dict[str, str]
-    """PostgreSQL parameters that the running nodes must have too, so that this node can connect to them."""
+    """PostgreSQL parameters that this node sets for the running nodes too, such as those of TLS."""
 
     @property
     def nodes(self) -> dict[str, Peer]:
