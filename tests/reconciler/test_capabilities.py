@@ -5,6 +5,7 @@ from itertools import pairwise
 import pytest
 from msgspec import structs
 
+from cuesta.lorawan.events import DownlinkSent
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import Assignment
@@ -109,6 +110,34 @@ def test_plan_after_a_restore_replaces_an_earlier_move_that_the_backup_lacks(ran
         collar.receive_downlink(payload, ranch.now)
     ranch.update_record(collar, assignments=tuple(plan), may_be_ahead_of_backup=True)
     ranch.run_transfer(collar)
+    assert [move.version for move in collar.flash.stored_moves] == [move.version for move in plan]
+
+
+@pytest.mark.parametrize("due_count", [0, 1])
+@pytest.mark.parametrize("report_count", range(4))
+def test_plan_after_a_restore_replaces_a_lost_move_whichever_small_report_comes_first(
+    ranch, report_count, due_count
+):
+    collar = ranch.add_collar(capabilities=REFERENCE_CAPABILITIES)
+    due_moves = [Assignment(100, PADDOCKS[0], int(ranch.now) - DAY_S)] * due_count
+    lost_plan = [Assignment(200, PADDOCKS[1]), Assignment(201, PADDOCKS[2], int(ranch.now) + DAY_S)]
+    plan = [Assignment(300 + index, PADDOCKS[index], int(ranch.now) + index * DAY_S) for index in (2, 3)]
+    for lost in lost_plan:
+        for payload in build_payloads(lost, dev_eui=collar.dev_eui):
+            collar.receive_downlink(payload, ranch.now)
+    ranch.max_report_bytes = 11
+    for _ in range(report_count):
+        ranch.build_uplink(collar)
+    ranch.update_record(
+        collar,
+        assignments=(*due_moves, *plan),
+        may_be_ahead_of_backup=True,
+        capabilities=REFERENCE_CAPABILITIES,
+    )
+    for _ in range(30):  # No receipt is resolved, because the database knows neither lost version.
+        if update := ranch.handle_event(ranch.build_uplink(collar)).queue_update:
+            ranch.handle_event(DownlinkSent(collar.dev_eui, ranch.now + 1))
+            collar.receive_downlink(update.payload, ranch.now)
     assert [move.version for move in collar.flash.stored_moves] == [move.version for move in plan]
 
 

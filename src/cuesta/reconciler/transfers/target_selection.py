@@ -96,6 +96,8 @@ def _select_upcoming(collar: CollarState, upcoming: list[Assignment]) -> Assignm
         return None
     if unsent[0].predecessors and collar.may_announce_capabilities:
         return None  # Without the capabilities of the next full report, the move would have no handover.
+    if collar.record.may_be_ahead_of_backup and not collar.stored:
+        return None  # A move list could keep a lost move, which no later report would show.
     move, version = unsent[0], newest_version + 1
     needs_handover = move.predecessors and collar.capabilities.handover
     if (

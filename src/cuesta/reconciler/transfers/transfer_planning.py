@@ -24,6 +24,8 @@ def plan_delivery(
     is_last = not record.assignments or record.assignments[-1].version <= target.version
     if is_last and target.activate_at is None and not target.predecessors:
         return _plan_fence_body(collar, target, encoding, max_payload_bytes)  # Most edits are of this kind.
+    if may_follow_lost_move(collar, target):
+        return _plan_fence_body(collar, target, encoding, max_payload_bytes)
     stored_moves = collar.list_stored_moves() if collar.announced_capabilities else []
     kept_moves = list_kept_moves(stored_moves, target.activate_at)
     moves = [target]
@@ -38,7 +40,7 @@ def plan_delivery(
     is_marked_due = collar.is_protocol_2 and not collar.has_reliable_clock and target.activate_at is not None
     is_marked_due &= is_due(target.activate_at, collar.plan_time)
     is_plain = len(moves) == 1 and not moves[0].predecessors and not is_marked_due
-    if not kept_moves and (is_plain or may_follow_lost_move(collar, target)):
+    if is_plain and not kept_moves:
         return _plan_fence_body(collar, target, encoding, max_payload_bytes)
     preceding_fence = None
     if encoding == EncodingName.DELTA:
