@@ -684,6 +684,10 @@ CREATE TABLE installation (
     CONSTRAINT installation_is_singleton_check CHECK (is_singleton)
 );
 
+CREATE TABLE key_claims (
+    digest bytea NOT NULL
+);
+
 CREATE TABLE lost_collars (
     dev_eui text NOT NULL COLLATE pg_catalog."C",
     ranch_id text NOT NULL COLLATE pg_catalog."C",
@@ -1039,6 +1043,9 @@ ALTER TABLE ONLY incidents
 
 ALTER TABLE ONLY installation
     ADD CONSTRAINT installation_pkey PRIMARY KEY (is_singleton);
+
+ALTER TABLE ONLY key_claims
+    ADD CONSTRAINT key_claims_pkey PRIMARY KEY (digest);
 
 ALTER TABLE ONLY lost_collars
     ADD CONSTRAINT lost_collars_pkey PRIMARY KEY (dev_eui);

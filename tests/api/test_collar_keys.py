@@ -1,11 +1,14 @@
 """Who may change a collar's key, and which keys are refused."""
 
+import asyncio
 import secrets
+from functools import partial
 
 import pytest
 
-from cuesta.storage.registration.key_changes import describe_shared_keys
+from cuesta.storage.registration.key_changes import admit_keys, describe_shared_keys
 from tests.support.api import HERD_ID, allocate_dev_euis, assert_problem, collect_items, expect_refusal
+from cuesta.cluster.tasks import wait_until
 
 
 @pytest.fixture
@@ -136,6 +139,40 @@ async def test_the_key_of_another_ranchs_active_collar_is_refused(ranch, other_r
     assert other_ranch.id not in str(refusal.json)
     await other_ranch.client.retire_collar(other_dev_eui)
     assert (await register_collar(ranch, dev_eui)).status == 201
+
+
+async def test_two_ranches_cannot_register_one_key_at_the_same_moment(
+    ranch, other_ranch, new_key, monkeypatch
+):
+    async def commit_after_the_other_check(locked, *arguments):
+        await admit_keys(locked, *arguments)
+        checked_ranches.append(locked)
+        await wait_until("both keys are checked, or one check waits", partial(has_other_check_run, locked))
+
+    async def has_other_check_run(locked):
+        query = "SELECT count(*) FROM pg_locks WHERE pg_backend_pid() = ANY (pg_blocking_pids(pid))"
+        return len(checked_ranches) == 2 or await locked.connection.fetchval(query)
+
+    def register_collar(owner, dev_eui):
+        collar = {"dev_eui": dev_eui, "herd_id": HERD_ID, "key": new_key}
+        return owner.send_request("POST", "/collars", {"collars": [collar]})
+
+    checked_ranches = []
+    monkeypatch.setattr("cuesta.storage.registration.registration.admit_keys", commit_after_the_other_check)
+    replies = await asyncio.gather(*map(register_collar, (ranch, other_ranch), allocate_dev_euis(2)))
+    assert sorted(reply.status for reply in replies) == [201, 422]
+
+
+async def test_a_transfer_reactivates_no_collar_whose_key_was_reused(server, ranch, other_ranch, new_key):
+    retired_dev_eui, dev_eui = allocate_dev_euis(2)
+    for each in (retired_dev_eui, dev_eui):
+        collar = {"dev_eui": each, "herd_id": HERD_ID, "key": new_key}
+        assert (await ranch.send_request("POST", "/collars", {"collars": [collar]})).status == 201
+        if each == retired_dev_eui:
+            await ranch.client.retire_collar(each)
+    path = f"/v1/ranches/{ranch.id}/collars/{retired_dev_eui}/transfer"
+    reply = await server.send_request("POST", path, {"ranch_id": other_ranch.id, "herd_id": HERD_ID})
+    assert_problem(reply, 422, "duplicate_key", retired_dev_eui)
 
 
 async def store_unchecked_key(ranch, dev_euis, key):

@@ -152,7 +152,8 @@ async def _list_tables(connection: Connection) -> dict[str, list[str]]:
         ) FROM pg_class c
         WHERE relnamespace = to_regnamespace(current_schema()) AND relkind = 'r'
             AND relname NOT IN (
-                'schema_migrations', 'nodes', 'placement', 'status_log', 'contact_log', 'ranch_overviews'
+                'schema_migrations', 'nodes', 'placement', 'status_log', 'contact_log', 'ranch_overviews',
+                'key_claims'
             )
         ORDER BY oid
         """

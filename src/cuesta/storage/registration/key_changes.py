@@ -1,6 +1,7 @@
 """Checks and records the keys that a request gives to collars."""
 
 from collections.abc import Sequence
+from operator import itemgetter
 
 from cuesta.domain.collar_keys import KeyConsent, is_placeholder_key
 from cuesta.storage.connection.batches import iterate_batches
@@ -37,7 +38,7 @@ async def admit_keys(
     returning_keys = {
         dev_eui: key for dev_eui, key, retired_at in rows if key and retired_at and dev_eui in dev_euis
     }
-    async for batch in iterate_batches(list((returning_keys | new_keys).items())):
+    async for batch in iterate_batches(sorted((returning_keys | new_keys).items(), key=itemgetter(1))):
         for dev_eui, key in batch:
             _check_new_key(dev_eui, key, holders.setdefault(key, dev_eui))
         await _check_other_ranches(ranch, batch)
@@ -50,13 +51,18 @@ async def admit_keys(
 
 
 async def admit_transferred_key(new_ranch: LockedRanch, dev_eui: str) -> None:
-    holder = await new_ranch.connection.fetchval(
-        """SELECT dev_eui FROM collars
-        WHERE ranch_id = $1 AND retired_at IS NULL AND key = (SELECT key FROM collars WHERE dev_eui = $2)""",
-        new_ranch.ranch_id,
-        dev_eui,
-    )
+    key, retired_at, holder = (
+        await new_ranch.connection.fetch(
+            """SELECT key, retired_at, (
+                SELECT dev_eui FROM collars WHERE ranch_id = $1 AND retired_at IS NULL AND key = c.key LIMIT 1
+            ) FROM collars c WHERE dev_eui = $2""",
+            new_ranch.ranch_id,
+            dev_eui,
+        )
+    )[0]
     _check_sole_holder(dev_eui, holder or dev_eui)
+    if key and retired_at:
+        await _check_other_ranches(new_ranch, [(dev_eui, key)])
 
 
 async def describe_shared_keys(connection: Connection) -> list[str]:
@@ -71,7 +77,13 @@ async def describe_shared_keys(connection: Connection) -> list[str]:
 
 
 async def _check_other_ranches(ranch: LockedRanch, keys: Sequence[tuple[str, bytes]]) -> None:
-    """`keys` are pairs of a DevEUI and its new key. The refusal names nothing of the other ranch."""
+    """`keys` are pairs of a DevEUI and its new key. The refusal names nothing of the other ranch.
+
+    Wait for any transaction that checks one of the keys. Their ascending order prevents a deadlock.
+    """
+    dev_euis, values = zip(*keys, strict=True)
+    await ranch.connection.execute("INSERT INTO key_claims SELECT sha256(unnest($1::bytea[]))", values)
+    await ranch.connection.execute("DELETE FROM key_claims")  # No other transaction's rows are visible.
     dev_eui = await ranch.connection.fetchval(
         """SELECT new.dev_eui FROM unnest($2::text[], $3::bytea[]) AS new (dev_eui, key)
         WHERE EXISTS (
@@ -80,7 +92,8 @@ async def _check_other_ranches(ranch: LockedRanch, keys: Sequence[tuple[str, byt
             OFFSET 0
         ) LIMIT 1""",
         ranch.ranch_id,
-        *zip(*keys, strict=True),
+        dev_euis,
+        values,
     )
     if dev_eui:
         message = f"collar {dev_eui} has the same key as a collar of another ranch; each needs its own"
