@@ -47,8 +47,9 @@ def _may_block_operations(world, ranch, name):
         return True
     device = world.devices[name]
     has_lost_version = device.has_foreign_versions or any(
-        max(uplink.report.confirmed_version, uplink.report.stored_version) > world.backup_versions[name]
+        version > world.backup_versions[name] or (name, version) in world.lost_versions
         for uplink in device.delivered_uplinks
+        for version in (uplink.report.confirmed_version, uplink.report.stored_version)
     )
     return has_lost_version and world.now_s - world.backend_lag_s <= device.last_webhook_s + SILENCE_S
 

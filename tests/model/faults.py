@@ -88,21 +88,21 @@ class Faults:
             device.is_off_plan |= step.offset_s is not None
 
     async def mistype_key(self, step):
-        world = self.world
-        path = f"/collars/{step.dev_eui}"
         ranch = self.world.get_active_ranch(step.dev_eui)
-        device = world.devices[step.dev_eui]
+        device = self.world.devices[step.dev_eui]
         device.faults.add("key_mismatch")
-        await world.require_success(
-            ranch, "PATCH", path, {"key": device.key[::-1].hex(), "confirm_key_change": True}
-        )
+        await self._change_key(ranch, step.dev_eui, device.key[::-1])
         device.has_mistyped_key = True
         for _ in range(3):
-            await world.radio.exchange_frames([step.dev_eui], 30)
+            await self.world.radio.exchange_frames([step.dev_eui], 30)
         device.has_mistyped_key = False
-        await world.require_success(
-            ranch, "PATCH", path, {"key": device.key.hex(), "confirm_key_change": True}
-        )
+        await self._change_key(ranch, step.dev_eui, device.key)
+
+    async def _change_key(self, ranch, name, key):
+        """The radio's minutes take none of the node's time, so the next uplink could precede its reload."""
+        body = {"key": key.hex(), "confirm_key_change": True}
+        await self.world.require_success(ranch, "PATCH", f"/collars/{name}", body)
+        await asyncio.sleep(_RELOAD_DELAY_S)
 
     async def replay_uplink(self, step):
         world = self.world

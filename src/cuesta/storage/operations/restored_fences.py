@@ -64,7 +64,7 @@ async def protect_lost_versions(
         origin, herd_id = before.get_origin(cohort), after.get_herd_of(cohort).herd_id
         moves = _list_pending_moves(after, cohort)
         has_new_moves = moves != _list_pending_moves(before, origin)
-        has_restored_moves = any(0 < key <= ranch.version_floor for _, key in moves)
+        has_restored_moves = any(key <= ranch.version_floor for _, key in moves)
         for dev_eui in cohort.dev_euis & collars.keys():
             restored_version, blocks_operations = collars[dev_eui]
             old_versions, new_versions = origin.schedule.versions, versions[dev_eui]
