@@ -33,4 +33,5 @@ class WaitingReason(StrEnum):
     WRONG_REGION = auto()  # The uplink's frequency is outside the region of its network.
     SERVER_UNAVAILABLE = auto()
     SERVER_REJECTS = auto()
+    GATEWAY_FAILED = auto()  # The gateway did not transmit the latest downlink.
     BACKING_OFF = auto()  # Many downlinks have had no effect.

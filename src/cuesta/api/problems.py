@@ -28,6 +28,8 @@ PROBLEM_MEDIA_TYPE = "application/problem+json"
 _PROBE_TIMEOUT_S = 0.4  # The load balancer waits for a second longer than the database's timeout.
 _UNAVAILABLE_RETRY_AFTER_S = 1
 _EXHAUSTION_ERRNOS = {errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EAGAIN, errno.ENOSPC, errno.EDQUOT}
+_READ_TIMEOUT = "read_timeout", "the database is available, but it is busy or this read is too large"
+_WRITE_TIMEOUT = "write_timeout", "the database is available, but it or the ranch is busy; repeat the write"
 
 _STORAGE_PROBLEMS: dict[type[Exception], tuple[int, str]] = {
     errors.ForbiddenError: (403, "forbidden"),
@@ -94,25 +96,21 @@ def add_problem_handlers(app: FastAPI) -> None:
         app.add_exception_handler(error_type, _build_response)
 
 
-async def _explain_slow_read(request: Request, error: Exception) -> ProblemError | None:
-    """A read can exceed its timeout through its own size, while the database works."""
-    is_timeout = isinstance(error, errors.StoreUnavailableError) and isinstance(error.__cause__, TimeoutError)
+async def _explain_timeout(request: Request, error: Exception) -> ProblemError | None:
+    """A request can exceed its timeout through its own size or a lock, while the database works."""
+    if not isinstance(error, errors.StoreTimeoutError):
+        return None
     with suppress(TimeoutError):
         async with asyncio.timeout(_PROBE_TIMEOUT_S):
-            if (
-                is_timeout
-                and request.method == "GET"
-                and await request.app.state.context.database.can_commit()
-            ):
-                detail = "the database is available, but this read exceeded its timeout; request less at once"
-                return ProblemError(
-                    503, "read_timeout", detail, {"Retry-After": str(_UNAVAILABLE_RETRY_AFTER_S)}
-                )
+            if await request.app.state.context.database.can_commit():
+                logger.warning("api_store_timeout", cause=str(error))
+                code, detail = _READ_TIMEOUT if request.method == "GET" else _WRITE_TIMEOUT
+                return ProblemError(503, code, detail, {"Retry-After": str(_UNAVAILABLE_RETRY_AFTER_S)})
     return None
 
 
 async def _build_response(request: Request, error: Exception) -> Response:
-    failure = await _explain_slow_read(request, error) or convert_error(error)
+    failure = await _explain_timeout(request, error) or convert_error(error)
     return Response(
         failure.problem.model_dump_json(), failure.status_code, failure.headers, PROBLEM_MEDIA_TYPE
     )
@@ -171,4 +169,6 @@ def _convert_outage(error: errors.StoreUnavailableError) -> ProblemError:
     if isinstance(error, errors.PreemptedError):
         detail = "an urgent change to the ranch interrupted this attempt, which saved nothing; repeat it"
         return ProblemError(503, "preempted", detail, headers)
+    if isinstance(error, errors.StoreDiskFullError):
+        return ProblemError(503, "store_disk_full", "the database's disk is full", headers)
     return ProblemError(503, "store_unavailable", "the database is unavailable", headers)

@@ -24,7 +24,7 @@ groups:
         for: 1m  # A failover takes less.
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has no database, and refuses edits and acknowledgements."
+          summary: "{{ $labels.instance }} cannot write to the database, and refuses edits and acknowledgements."
           runbook: docs/operator/runbooks.md#cuestastoreunavailable
 
       # Also fires after a cold start, when no node has opened its port.
@@ -66,7 +66,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: API requests keep failing. See the log events request_failed and api_store_unavailable.
+          summary: API requests keep failing. See the log events request_failed, api_store_timeout and api_store_unavailable.
           runbook: docs/operator/runbooks.md#cuestaapifailing
 
       - alert: CuestaFileDescriptorsLow

@@ -17,7 +17,7 @@ _REASONS_BY_STATE = {
     DownlinkState.SENT: WaitingReason.AWAITING_REPORT,
     DownlinkState.REFUSED: WaitingReason.SERVER_UNAVAILABLE,
     DownlinkState.REJECTED: WaitingReason.SERVER_REJECTS,
-    DownlinkState.FAILED: WaitingReason.NO_AIRTIME,
+    DownlinkState.FAILED: WaitingReason.GATEWAY_FAILED,
     DownlinkState.CANCELLED: WaitingReason.AWAITING_REPORT,
 }
 

@@ -69,7 +69,15 @@ class StoreUnavailableError(Exception):
     """No primary server completed the operation in time. A write had no effect, unless a subclass says so."""
 
 
-class LockTimeoutError(StoreUnavailableError):
+class StoreTimeoutError(StoreUnavailableError):
+    """The operation was too slow, or lost a deadlock. The server can be healthy."""
+
+
+class StoreDiskFullError(StoreUnavailableError):
+    """The primary has no space for the write."""
+
+
+class LockTimeoutError(StoreTimeoutError):
     """Another transaction held a lock for longer than the lock timeout."""
 
 

@@ -7,7 +7,7 @@ from cuesta.delivery_states import WaitingReason
 from cuesta.plurals import format_count
 from cuesta.schema.delivery_trace import DeliveryTrace, TracedDownlink, TracedUplink
 
-_REASONS = {
+REASON_TEXTS = {
     WaitingReason.AWAITING_REPORT: "Nothing can happen until the collar's next report.",
     WaitingReason.DOWNLINK_QUEUED: "A fragment is queued at the network server.",
     WaitingReason.AWAITING_GROUP_FRAME: "The collar waits for a frame to its group.",
@@ -15,6 +15,8 @@ _REASONS = {
     WaitingReason.NO_AIRTIME: "The collar's gateways had no airtime for its last report.",
     WaitingReason.YIELDED: "The gateway's airtime went to older or urgent edits, or to better links.",
     WaitingReason.LATE_WEBHOOK: "The collar's last report arrived too late to be answered.",
+    WaitingReason.WRONG_REGION: "The collar's last report was outside the radio region of its network.",
+    WaitingReason.GATEWAY_FAILED: "The gateway did not transmit the last downlink.",
     WaitingReason.SERVER_UNAVAILABLE: "The network server is unavailable, or limits the rate of requests.",
     WaitingReason.SERVER_REJECTS: "The network server rejects downlinks to this collar.",
     WaitingReason.BACKING_OFF: "Many downlinks have had no effect, so they are sent less often.",
@@ -47,7 +49,7 @@ async def print_trace(session: Session, ranch: RanchClient, trace: DeliveryTrace
         fragments = format_count(trace.fragment_count, "fragment")
         print(
             f"{trace.dev_eui} holds {len(trace.held_fragment_indices)} of {fragments} "
-            f"of version {trace.target_version}. {_REASONS[trace.waiting_reason]}\n"
+            f"of version {trace.target_version}. {REASON_TEXTS[trace.waiting_reason]}\n"
         )
     else:
         print(f"{trace.dev_eui} has nothing to receive.\n")

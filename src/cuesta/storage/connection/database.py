@@ -45,6 +45,8 @@ from cuesta.storage.errors import (
     OutcomeUnknownError,
     PreemptedError,
     RequestError,
+    StoreDiskFullError,
+    StoreTimeoutError,
     StoreUnavailableError,
 )
 
@@ -59,6 +61,13 @@ _CANCELLATION_TIME_S = 0.5  # The server's timeout ends the session, so it expir
 # A plan outlives the growth of a table until the next ANALYZE, so it must not scan a small one.
 _REUSE_PLANS = {"plan_cache_mode": "force_generic_plan", "enable_seqscan": "off"}
 _DISABLE_TIMEOUTS = "SET LOCAL statement_timeout = 0; SET LOCAL idle_in_transaction_session_timeout = 0"
+_TIMEOUT_ERRORS = (
+    TimeoutError,
+    asyncpg.QueryCanceledError,
+    asyncpg.TransactionTimeoutError,
+    asyncpg.IdleInTransactionSessionTimeoutError,
+    asyncpg.DeadlockDetectedError,
+)
 
 _changed_ranch_ids: dict[Connection, set[str]] = {}  # This has an entry for each write in progress.
 
@@ -265,10 +274,12 @@ class Database:
             raise InvalidInputError(f"the database cannot store a value: {error}") from error
         except asyncpg.LockNotAvailableError as error:
             raise LockTimeoutError(f"the database is unavailable: {describe_error(error)}") from error
+        except asyncpg.DiskFullError as error:
+            self.record_full_disk(time.monotonic())
+            raise StoreDiskFullError(f"the database is unavailable: {describe_error(error)}") from error
         except SERVER_ERRORS as error:
-            if isinstance(error, asyncpg.DiskFullError):
-                self.record_full_disk(time.monotonic())
-            raise StoreUnavailableError(f"the database is unavailable: {describe_error(error)}") from error
+            error_type = StoreTimeoutError if isinstance(error, _TIMEOUT_ERRORS) else StoreUnavailableError
+            raise error_type(f"the database is unavailable: {describe_error(error)}") from error
 
     def _acquire_session(
         self, primary: Primary, reuses_plans: bool, lock_timeout_s: float | None = None

@@ -11,6 +11,7 @@ const INVALID_ID_TEXT = translate("A name has 1 to 64 characters, has no / and d
 const describeConflict = () => translate("Not saved: someone else changed this meanwhile.");
 const describeNarrowStrips = () => translate("A strip would be too narrow for a fence. Choose fewer strips.");
 const describeOutage = () => translate("The server is not available at the moment.");
+const describeTimeout = () => translate("The server is running, but took too long to answer.");
 
 const NETWORK_FIELD_PROBLEMS = new Map([
   ["url", translate("No such server answers at this address.")],
@@ -24,7 +25,9 @@ const PROBLEMS = {
   network_error: () => translate("The server cannot be reached. Check your connection."),
   server_unavailable: describeOutage,
   store_unavailable: describeOutage,
-  read_timeout: () => translate("The server is running, but took too long to answer."),
+  store_disk_full: () => translate("Not saved: the server's disk is full. Tell the cooperative's staff."),
+  read_timeout: describeTimeout,
+  write_timeout: describeTimeout,
   preempted: describeOutage,
   stale_attempt: describeOutage,
   not_sent: () => translate("Not sent: there was no connection. Nothing has changed."),

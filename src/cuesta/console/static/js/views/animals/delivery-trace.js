@@ -15,6 +15,7 @@ const REASON_LABELS = {
   wrong_region: translate("It transmits outside the radio region of its network"),
   server_unavailable: translate("The network server is unavailable"),
   server_rejects: translate("The network server rejects messages to this collar"),
+  gateway_failed: translate("The gateway did not transmit the last part"),
   backing_off: translate("Many attempts have had no effect, so they are now less frequent"),
 };
 
