@@ -6,9 +6,9 @@ from functools import partial
 
 import pytest
 
+from cuesta.cluster.tasks import wait_until
 from cuesta.storage.registration.key_changes import admit_keys, describe_shared_keys
 from tests.support.api import HERD_ID, allocate_dev_euis, assert_problem, collect_items, expect_refusal
-from cuesta.cluster.tasks import wait_until
 
 
 @pytest.fixture
