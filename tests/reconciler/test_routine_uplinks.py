@@ -41,7 +41,7 @@ _handle_routine_uplink = RanchReconciler._handle_routine_uplink
 
 
 def reload_contact(reconciler, contact):
-    """Load the record as the store has it after `contact`. A node does so after each collar's first."""
+    """Resolve a first contact, or load the record as the store has it after `contact`."""
     collar = reconciler._collars[contact.dev_eui]
     if reconciler.awaits_first_contact(contact.dev_eui) and int(contact.seen_at) % 2:
         reconciler.resolve_first_contact(contact)
@@ -170,15 +170,17 @@ def test_both_paths_agree_in_a_simulated_cell(monkeypatch, overrides, group_frac
     assert compare_paths(monkeypatch, run_cell, drains_contacts=True) > 0.05
 
 
-@pytest.mark.parametrize(("changes", "expected_count"), [({}, 1), ({"has_wrong_clock": True}, 0)])
-def test_a_reload_of_only_the_first_contact_keeps_the_short_path(monkeypatch, changes, expected_count):
+@pytest.mark.parametrize(("is_reloaded", "expected_count"), [(False, 1), (True, 0)])
+def test_a_first_contact_keeps_the_short_path_and_a_reload_ends_it(monkeypatch, is_reloaded, expected_count):
     def send_two_reports():
         ranch = Ranch()
         collar = ranch.add_collar(capabilities=REFERENCE_CAPABILITIES)
         ranch.request_payload(collar)
         [contact] = ranch.reconciler.drain_contacts()
-        record = ranch.reconciler._collars[collar.dev_eui].record
-        ranch.reconciler.update_collar(structs.replace(record, last_seen_at=contact.seen_at, **changes))
+        ranch.reconciler.resolve_first_contact(contact)
+        if is_reloaded:
+            record = ranch.reconciler._collars[collar.dev_eui].record
+            ranch.reconciler.update_collar(structs.replace(record, has_wrong_clock=True))
         ranch.request_payload(collar, after_s=300)
 
     _, routine_count = record_run(monkeypatch, send_two_reports, drains_contacts=False, has_short_path=True)

@@ -5,7 +5,7 @@ Times are Unix seconds on the backend's clock.
 
 from enum import Enum, IntEnum
 
-from msgspec import Struct, structs
+from msgspec import Struct
 
 from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.fence import MAX_VERSION, Assignment, Fence, Point
@@ -63,19 +63,6 @@ class CollarRecord(Struct, frozen=True, gc=False):
     version_floor: int = MAX_VERSION
     is_key_rotation_pending: bool = False  # The collar is to be sent the key that follows `key`.
     is_stolen: bool = False  # The collar is retired, but it stays loaded and its position is recorded.
-
-    def copy_contact(self, other: "CollarRecord") -> "CollarRecord":
-        """Return this record with the latest contact of `other`, and with the time of its read."""
-        return structs.replace(
-            self,
-            last_seen_at=other.last_seen_at,
-            uplink_order=other.uplink_order,
-            gateway_id=other.gateway_id,
-            capabilities=other.capabilities,
-            reported_version=other.reported_version,
-            has_valid_time=other.has_valid_time,
-            plan_time=other.plan_time,
-        )
 
     @property
     def last_version(self) -> int:

@@ -149,8 +149,6 @@ class CollarState(ObservedCollar, gc=False):
         """Replace the record. It may have been read before the latest receipt was committed."""
         known = self.record
         is_initial = record is known
-        capabilities = self.announced_capabilities
-        was_settled = self.settled_record is known and not (self.settled_receipts or self.invalid_receipt)
         if known.confirmed_version > record.confirmed_version:
             record = structs.replace(
                 record,
@@ -175,14 +173,6 @@ class CollarState(ObservedCollar, gc=False):
         self.tracker.update_record(self)
         self.settled_receipts = ()
         self.invalid_receipt = None
-        # Each collar is reloaded after its first contact, which adds nothing to what this node has heard.
-        if (
-            was_settled
-            and not is_newer
-            and capabilities == self.announced_capabilities
-            and self.record == known.copy_contact(self.record)
-        ):
-            self.settled_record = self.record
 
     def _load_capabilities(self) -> None:
         capabilities = self.record.capabilities
