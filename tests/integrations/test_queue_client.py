@@ -2,7 +2,8 @@
 
 import asyncio
 import uuid
-from contextlib import aclosing
+from contextlib import aclosing, nullcontext
+from types import SimpleNamespace
 
 import grpc
 import pytest
@@ -20,6 +21,7 @@ from cuesta.integrations.errors import (
     ServiceRefusedError,
 )
 from cuesta.integrations.queue_client import FAILURE_THRESHOLD, QueueClient
+from cuesta.integrations.tts import queue_api
 from cuesta.lorawan.events import QueueUpdate
 from cuesta.lorawan.server_records import DownlinkCounters
 from tests.support.network_servers import API_KEY, FakeChirpStack, FakeTts
@@ -77,6 +79,34 @@ async def test_tts_key_that_cannot_list_the_queue_still_delivers(tts):
         for update in (QueueUpdate(ADDRESS, 10, None), UPDATE):
             await client.update_queue("north", update)
     assert tts.queue == [FOREIGN_TTS_ITEM, build_tts_item("AQ==")]
+
+
+@pytest.mark.parametrize(("address", "listing_count"), [(ADDRESS, 2), ("collars/collar-18", 1)])
+async def test_tts_listing_that_can_have_overtaken_an_unanswered_push_is_repeated(
+    tts, monkeypatch, address, listing_count
+):
+    async def execute_late_push(_delay_s):
+        tts.queue = [build_tts_item("AQ==")]
+
+    monkeypatch.setattr(queue_api, "asyncio", SimpleNamespace(sleep=execute_late_push))
+    tts.statuses_by_path = {"/push": 504}
+    async with open_client(tts.url) as client:
+        with pytest.raises(NetworkServerUnavailableError):
+            await client.update_queue("north", UPDATE)
+        with pytest.raises(QueueOccupiedError) if address == ADDRESS else nullcontext():
+            await client.update_queue("north", QueueUpdate(address, 10, None))
+    assert sum(body is None for _, body in tts.requests) == listing_count
+
+
+async def test_tts_listing_is_not_repeated_once_the_server_has_settled(tts, monkeypatch):
+    monkeypatch.setattr(queue_api, "SETTLING_TIME_S", 0.0)
+    tts.statuses_by_path = {"/push": 504}
+    async with open_client(tts.url) as client:
+        with pytest.raises(NetworkServerUnavailableError):
+            await client.update_queue("north", UPDATE)
+        for address in ("collars/collar-18", ADDRESS):
+            await client.update_queue("north", QueueUpdate(address, 10, None))
+    assert sum(body is None for _, body in tts.requests) == 2
 
 
 async def test_chirpstack_updates_keep_one_own_item_and_those_of_other_services(chirpstack):

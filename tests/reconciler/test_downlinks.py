@@ -280,3 +280,38 @@ def test_new_owner_lists_the_queue_after_an_uplink_that_the_former_owner_may_hav
     ranch.update_record(collar, assignments=(Assignment(1, create_paddock(1), assigned_at=ranch.now),))
     ranch.reconciler.handle_event(ranch.build_uplink(collar), ranch.now)
     assert ranch.reconciler.downlinks.get_next_write(collar.dev_eui, ranch.now).request.payload is None
+
+
+@pytest.mark.parametrize(
+    ("cause", "expected_listings"),
+    [
+        ("takeover", [True, True, True, True, False]),
+        ("timeout", [False, True, True, True, False]),
+        ("none", [False] * 5),
+    ],
+)
+def test_each_push_follows_a_listing_until_no_late_push_can_arrive(cause, expected_listings):
+    """The uplinks are 25 s apart, so the fourth is the first after `MAX_LATE_PUSH_DELAY_S`."""
+    ranch = Ranch()
+    collar = ranch.add_collar()
+    ranch.update_record(
+        collar,
+        last_seen_at=ranch.now - 300 if cause == "takeover" else 0.0,
+        assignments=(Assignment(1, create_paddock(1), assigned_at=ranch.now),),
+    )
+    tracker, listings = ranch.reconciler.downlinks, []
+    for index in range(len(expected_listings)):
+        ranch.reconciler.handle_event(ranch.build_uplink(collar, after_s=25), ranch.now)
+        write = tracker.get_next_write(collar.dev_eui, ranch.now)
+        listings.append(write.request.payload is None)
+        if listings[-1]:
+            tracker.record_write(write, Signal.WRITE_ACCEPTED, ranch.now)
+            write = tracker.get_next_write(collar.dev_eui, ranch.now)
+        tracker.record_write(write, Signal.WRITE_STARTED, ranch.now)
+        if cause == "timeout" and not index:
+            tracker.record_write(write, Signal.WRITE_UNANSWERED, ranch.now)
+        else:
+            tracker.record_write(write, Signal.WRITE_ACCEPTED, ranch.now)
+            sent = DownlinkSent(collar.dev_eui, ranch.now + 1, downlink_id=write.downlink_id)
+            ranch.reconciler.handle_event(sent, ranch.now + 1)
+    assert listings == expected_listings

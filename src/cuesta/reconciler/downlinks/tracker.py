@@ -28,6 +28,9 @@ from cuesta.reconciler.downlinks.sent_events import SentEvents
 from cuesta.reconciler.settings import DeliverySettings
 
 HISTORY_LENGTH = 8
+# A push can reach the server this long after a takeover or a timeout: the usual timeout of a proxy, and more
+# than a failover of the database takes.
+MAX_LATE_PUSH_DELAY_S = 60.0
 _IDLE_HISTORY_LENGTH = 3  # Most collars are idle, so this one decides the memory.
 _PERSISTENT_FAILURE_COUNT = 3  # A rejoin, or a MAC command that the collar answers, costs only one item.
 _MAX_UNSENT_COUNT = 8  # Each further unsent item counts as a downlink that the collar did not hear.
@@ -37,6 +40,7 @@ _UNACCEPTED_STATES = DownlinkState.REFUSED, DownlinkState.REJECTED
 # Reading a member from its enum class costs as much as a function call.
 _READY, _REJECTED = DownlinkState.READY, DownlinkState.REJECTED
 _STARTED, _ACCEPTED, _OCCUPIED = Signal.WRITE_STARTED, Signal.WRITE_ACCEPTED, Signal.QUEUE_OCCUPIED
+_UNANSWERED = Signal.WRITE_UNANSWERED
 _QUEUED_STATE_SET = frozenset(POSSIBLY_QUEUED_STATES)
 _get_state = attrgetter("state")
 
@@ -45,6 +49,7 @@ class DownlinkQueue(Struct, gc=False):
     address: str = ""  # The address is empty for a group, whose frames do not wait for each other.
     downlinks: tuple[Downlink, ...] = ()  # The latest downlinks, the oldest first.
     may_hold_unknown_item: bool = False  # Another node may have written one.
+    late_push_until: float = 0.0  # An unknown item can appear until then, even after a listing; otherwise 0.
     needs_removal: bool = False  # The queue's item is superseded, and the server can delete it.
     # An earlier downlink that probably answers the latest uplink.
     carried_over: Downlink | None = None
@@ -90,6 +95,12 @@ class DownlinkQueue(Struct, gc=False):
         elif self.unsent_count >= _PERSISTENT_FAILURE_COUNT:
             self.is_displaced = True
         last.apply_signal(Signal.NEXT_UPLINK)
+
+    def expect_late_push(self, now: float) -> None:
+        """Call for each uplink while `late_push_until` is set, so that the last listing follows that time."""
+        self.may_hold_unknown_item = True
+        if now >= self.late_push_until:
+            self.late_push_until = 0.0
 
     def pop_advance_items(self) -> list[Downlink]:
         """Return those that were written, and forget the others."""
@@ -146,9 +157,11 @@ class DownlinkTracker:
         """A queue that has never been written takes no memory, so changes to it are not kept."""
         return self.queues.get(queue_key) or DownlinkQueue()
 
-    def inherit_queue(self, queue_key: str, address: str) -> None:
+    def inherit_queue(self, queue_key: str, address: str) -> DownlinkQueue:
         """Record that an earlier owner may have left an item. `address` is empty if it is not known."""
-        self.queues.setdefault(queue_key, DownlinkQueue(address)).may_hold_unknown_item = True
+        queue = self.queues.setdefault(queue_key, DownlinkQueue(address))
+        queue.may_hold_unknown_item = True
+        return queue
 
     def estimate_arrival(self, dev_eui: str, since_timestamp: float) -> float | None:
         """Return the chance that the collar heard a downlink sent since then, or None if none was sent."""
@@ -281,8 +294,10 @@ class DownlinkTracker:
                     earlier.apply_signal(Signal.QUEUE_CLEARED)
             if signal in (_STARTED, _ACCEPTED):
                 return
-            if signal is Signal.WRITE_UNANSWERED:
+            if signal is _UNANSWERED:
                 signal = Signal.WRITE_REFUSED  # The downlink that waits for the removal was not written.
+        elif signal is _UNANSWERED and queue.address and not self._can_delete_items:
+            queue.late_push_until = now + MAX_LATE_PUSH_DELAY_S
         queue.may_hold_unknown_item |= signal is _OCCUPIED
         downlink = queue.find_downlink(write.downlink_id)
         if downlink is None:

@@ -15,7 +15,7 @@ from cuesta.reconciler.airtime.gateways import SAMPLE_LIMIT, RanchGateways
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.answers import Answer
 from cuesta.reconciler.downlinks.machine import Downlink, FragmentKey
-from cuesta.reconciler.downlinks.tracker import DownlinkTracker
+from cuesta.reconciler.downlinks.tracker import MAX_LATE_PUSH_DELAY_S, DownlinkTracker
 from cuesta.reconciler.links.routes import MAX_RX2_WEBHOOK_AGE_S, list_candidates
 from cuesta.reconciler.links.windows import Window, compute_duty_cycle_rate, list_windows
 from cuesta.reconciler.network_move import ServerModel
@@ -31,7 +31,6 @@ _MIN_WAITING_MOVE_LEAD_S = 3600.0
 _MIN_IDLE_WINDOW = 3
 _IDLE_WINDOW_PER_GATEWAY = 0.5
 
-_MAX_OWNER_OVERLAP_S = 60.0  # This includes a failover of the database.
 _get_gateway_id = attrgetter("gateway_id")
 
 
@@ -59,12 +58,13 @@ class Dispatcher:
             self._first_uplink_at = uplink_at
         # A former owner can have answered a missed uplink, or a copy of the first one, with an unloaded edit.
         if (
-            uplink_at < self._first_uplink_at + _MAX_OWNER_OVERLAP_S
+            uplink_at < (late_push_until := self._first_uplink_at + MAX_LATE_PUSH_DELAY_S)
             and collar.record.last_seen_at
             and (frame_gap != 1 or not collar.uplink_interval_s)
             and not self._settings.profile.can_delete_items
         ):
-            self._tracker.inherit_queue(uplink.dev_eui, address="")
+            inherited = self._tracker.inherit_queue(uplink.dev_eui, address="")
+            inherited.late_push_until = max(inherited.late_push_until, late_push_until)
         collar.uplink_interval_s = elapsed_s / (frame_gap or 1)
         if uplink_at != collar.uplink_timestamp or collar.timestamp_age_s:
             _detect_late_webhook(collar)
@@ -75,6 +75,8 @@ class Dispatcher:
         )
         self._tracker.expire_downlinks(uplink_at)
         if queue := self._tracker.queues.get(uplink.dev_eui):
+            if queue.late_push_until:
+                queue.expect_late_push(uplink_at)
             if queue.advance_items:
                 self.answers.settle_advance_items(queue, collar, uplink, frame_gap)
             queue.record_uplink(collar.uplink_timestamp, self._tracker.sent_events.are_enabled)
