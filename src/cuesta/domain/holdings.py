@@ -110,6 +110,8 @@ class Holdings:
 
     def group_collars(self, dev_euis: frozenset[str]) -> dict[Holding, frozenset[str]]:
         """Group those of `dev_euis` whose holding is known."""
+        if whole_group := self._groups_by_members.get(dev_euis):
+            return {whole_group.holding: dev_euis}
         groups = self.groups
         if len(dev_euis) < len(groups):  # A herd can have hundreds of pens, each with a group of its own.
             groups = list(filter(None, dict.fromkeys(map(self._groups_by_dev_eui.get, dev_euis))))
@@ -128,6 +130,10 @@ class Holdings:
             )
         positions = {**self.positions, dev_eui: position}
         return Holdings(groups, {key: position for key, position in positions.items() if position})
+
+    @cached_property
+    def _groups_by_members(self) -> dict[frozenset[str], HoldingGroup]:
+        return {group.dev_euis: group for group in self.groups if group.dev_euis}
 
     @cached_property
     def _groups_by_dev_eui(self) -> dict[str, HoldingGroup]:

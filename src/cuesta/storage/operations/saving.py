@@ -91,8 +91,8 @@ async def save_change(
     findings += await update_retired_collars(ranch, kind, before, after, edits)
     if kind in ("edit", "transit"):
         findings += list_loss_findings(change_set, edits[0].herd_id, known_edits)
-    edits = attach_warnings(edits, findings, is_plan=kind == "plan")
     warnings = build_warnings(findings)
+    edits = attach_warnings(edits, findings, warnings, is_plan=kind == "plan")
     change_set = add_reviewed_risks(change_set, warnings, submission.expected_digest)
 
     writes = WriteBatch(ranch.connection)
@@ -110,6 +110,7 @@ async def save_change(
     outcome = Outcome(ChangeRecord(header, ranch.revision, summary), edits)
     patch = compute_patch(before, after) if kind in get_args(UndoableKind) else None
     insert_change(writes, ranch.ranch_id, outcome.change, patch)
+    record_announcements(writes, ranch.ranch_id, after.change_id, findings)
     record_outcome(writes, ranch.ranch_id, submission, outcome)
     await finish_writes(
         ranch,
@@ -122,7 +123,6 @@ async def save_change(
     )
     amended = [item for item in after.release_patches.items() if item[1] != before.release_patches[item[0]]]
     await update_patches(ranch, amended)
-    await record_announcements(ranch, after.change_id, findings)
     if reuses_plans != submission.reuses_plans:
         await set_plan_reuse(ranch.connection, submission.reuses_plans)
     return outcome

@@ -5,7 +5,14 @@ from collections.abc import Collection, Iterable
 
 from cuesta.risk.warnings import UNFENCED_CODES, Finding
 from cuesta.storage.connection.database import Connection
-from cuesta.storage.ranches.transactions import LockedRanch
+from cuesta.storage.connection.write_batches import WriteBatch
+
+_INSERT_ANNOUNCEMENTS = """
+    inserted_announcements AS (
+        INSERT INTO announced_risks SELECT $1, $2, move_keys, string_to_array(dev_euis, ',')
+        FROM json_to_recordset($3) AS new (move_keys integer[], dev_euis text)
+    )
+"""
 
 # The fences that the collar has confirmed since the warning `a`, before its reported version.
 _CONFIRMED_FENCES = """
@@ -42,16 +49,16 @@ _SELECT_ANNOUNCED_COLLARS = f"""
 """
 
 
-async def record_announcements(ranch: LockedRanch, change_id: str, findings: Iterable[Finding]) -> None:
+def record_announcements(
+    writes: WriteBatch, ranch_id: str, change_id: str, findings: Iterable[Finding]
+) -> None:
     move_keys: defaultdict[frozenset[str], set[int]] = defaultdict(set)
     for each in findings:
         if each.risk.code in UNFENCED_CODES and each.move and each.dev_euis:
             move_keys[each.dev_euis].add(each.move.key)
     if move_keys:
-        await ranch.connection.executemany(
-            "INSERT INTO announced_risks VALUES ($1, $2, $3, string_to_array($4, ','))",
-            [(change_id, ranch.ranch_id, keys, ",".join(dev_euis)) for dev_euis, keys in move_keys.items()],
-        )
+        rows = [{"move_keys": keys, "dev_euis": ",".join(dev_euis)} for dev_euis, keys in move_keys.items()]
+        writes.add(_INSERT_ANNOUNCEMENTS, change_id, ranch_id, rows)
 
 
 async def list_announced_collars(

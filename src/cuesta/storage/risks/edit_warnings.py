@@ -7,7 +7,7 @@ from dataclasses import replace
 import msgspec
 
 from cuesta.domain.change_sets import ChangeSet
-from cuesta.risk.warnings import Finding, MoveReference, Risk, Severity, build_marks, build_warnings
+from cuesta.risk.warnings import Finding, MoveReference, Risk, RiskWarning, Severity, build_marks
 from cuesta.storage.plans.edit_records import Edit
 
 _DRAFT_SEVERITIES: dict[str, Severity] = {"far_from_herd": "danger", "clock_change": "note"}
@@ -42,8 +42,10 @@ def list_loss_findings(
             yield Finding(risk, herd_id, None, frozenset(dev_euis))
 
 
-def attach_warnings(edits: Sequence[Edit], findings: Sequence[Finding], *, is_plan: bool) -> list[Edit]:
-    """Give each edit the marks of its move. Outside a plan, the first stands for the change, and gets all."""
+def attach_warnings(
+    edits: Sequence[Edit], findings: Sequence[Finding], change_warnings: list[RiskWarning], *, is_plan: bool
+) -> list[Edit]:
+    """Give each edit the marks of its move. Outside a plan, the first gets `change_warnings` instead."""
     by_move: defaultdict[tuple[str | None, float | None], list[Finding]] = defaultdict(list)
     for finding in findings:
         if finding.move:
@@ -52,9 +54,7 @@ def attach_warnings(edits: Sequence[Edit], findings: Sequence[Finding], *, is_pl
     for index, edit in enumerate(edits):
         is_primary = index == 0 and not is_plan
         warnings = (
-            build_warnings(findings)
-            if is_primary
-            else build_marks(by_move[edit.herd_id, _get_pending_time(edit)])
+            change_warnings if is_primary else build_marks(by_move[edit.herd_id, _get_pending_time(edit)])
         )
         # The form in which the edit is read back.
         completed_edits.append(replace(edit, warnings=msgspec.json.decode(msgspec.json.encode(warnings))))
