@@ -10,12 +10,14 @@ import pytest
 
 from cuesta.api import welfare
 from cuesta.domain.clock_leads import ClockLead
+from cuesta.domain.stimuli import apply_reading
 from cuesta.protocol.report import Containment, HandoverState
 from cuesta.reports.trackers import correct_order_times
 from cuesta.schema.collars import CollarReplacement, CollarTransfer, CollarUpdate
 from cuesta.schema.ranches import RanchRequest
 from cuesta.storage.escapes.clock_corrections import rewind_ranch
 from cuesta.storage.maintenance.retention import prune_history
+from cuesta.storage.welfare import writing
 from cuesta.storage.welfare.writing import write_stimuli
 from tests.support.api import HERD_ID, allocate_dev_euis, assert_problem, collect_items, expect_refusal
 from tests.support.welfare import build_protocol_3_fields, read_csv, report_stimuli
@@ -118,6 +120,24 @@ async def test_an_animal_keeps_its_counts_across_collars_and_each_herd_has_its_p
             spare,
             *expected,
         )
+
+
+async def test_a_reading_needs_only_the_periods_since_the_previous_one(ranch, monkeypatch):
+    cow, period_counts = ranch.dev_euis[0], []
+
+    def record_periods(counters, reading, wearings, time_zone):
+        period_counts.append(len(wearings))
+        return apply_reading(counters, reading, wearings, time_zone)
+
+    monkeypatch.setattr(writing, "apply_reading", record_periods)
+    await report_at(ranch, cow, 0, 0, 0, 0)
+    for hour in range(1, 5):
+        set_time(ranch, 0, hour)
+        await ranch.client.update_collar(cow, CollarUpdate(herd_id=f"herd-{hour}"))
+    await report_at(ranch, cow, 0, 6, 0, 0)
+    await report_at(ranch, cow, 0, 8, 5, 1)
+    assert period_counts == [1, 5, 1]
+    assert await list_days(ranch, cow) == [(5, 1, 0)]
 
 
 async def test_a_reused_collar_gives_its_next_animal_none_of_the_former_ones_stimuli(ranch, other_ranch):

@@ -93,7 +93,10 @@ def iterate_days(first_day: date, last_day: date, time_zone: ZoneInfo) -> Iterat
 def apply_reading(
     previous: Counters | None, reading: StimulusReading, wearings: Sequence[Wearing], time_zone: ZoneInfo
 ) -> tuple[Counters, list[DayCount]]:
-    """Return the new counters, and what `reading` adds to each day. `wearings` has all, in time order."""
+    """Return the new counters, and what `reading` adds to each day.
+
+    `wearings` is in time order. It can lack those that ended before both `previous` and `reading`.
+    """
     if previous and reading.report_number <= previous.report_number:
         return previous, []
     read_at = max(reading.read_at, wearings[0].started_at)  # The network server's clock can be behind.

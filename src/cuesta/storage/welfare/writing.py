@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import date
+from math import inf
 from operator import attrgetter
 
 from cuesta.domain.stimuli import MANY_PULSES_COUNT, Counters, DayCount, Wearing, apply_reading
@@ -15,16 +16,23 @@ from cuesta.time_zones import load_time_zone
 _LOCK_RANCHES = """
     SELECT pg_advisory_xact_lock(hashtext('stimuli'), hashtext(ranch_id)) FROM unnest($1::text[]) AS ranch_id
 """
-# OFFSET 0 keeps each lookup an index scan, whatever the statistics say.
+# OFFSET 0 keeps each lookup an index scan, whatever the statistics say. The periods start with that of the
+# stored reading or the earliest new one. A collar's first reading needs them all.
 _SELECT_COLLARS = f"""
     SELECT dev_eui, ranch_id, (SELECT time_zone FROM ranches WHERE ranch_id = c.ranch_id),
-        (SELECT ROW({", ".join(Counters._fields)}) FROM stimulus_counters WHERE dev_eui = c.dev_eui),
-        ARRAY(
+        counters, ARRAY(
             SELECT ROW(index, animal_key, herd_key, started_at, ended_at) FROM periods
-            WHERE dev_eui = c.dev_eui ORDER BY index
+            WHERE dev_eui = c.dev_eui AND index >= coalesce((
+                SELECT index FROM periods WHERE dev_eui = c.dev_eui AND started_at <= since AND since NOTNULL
+                ORDER BY index DESC LIMIT 1
+            ), 0) ORDER BY index
         )
-    FROM unnest($1::text[]) AS listed (id),
-        LATERAL (SELECT dev_eui, ranch_id FROM collars WHERE dev_eui = listed.id OFFSET 0) AS c
+    FROM unnest($1::text[], $2::float8[]) AS listed (id, earliest)
+    CROSS JOIN LATERAL (SELECT dev_eui, ranch_id FROM collars WHERE dev_eui = listed.id OFFSET 0) AS c
+    LEFT JOIN LATERAL (
+        SELECT ROW({", ".join(Counters._fields)}) AS counters, least(read_at, earliest) AS since
+        FROM stimulus_counters WHERE dev_eui = listed.id OFFSET 0
+    ) AS stored ON true
 """
 _WRITE_COUNTS = f"""
     WITH counters AS (
@@ -70,15 +78,17 @@ async def write_stimuli(database: Database, readings: Mapping[str, Sequence[Stim
     A reading is discarded if its collar has been transferred to another ranch.
     """
     collar_readings: defaultdict[tuple[str, str], list[StimulusReading]] = defaultdict(list)
+    earliest_times: dict[str, float] = {}
     for ranch_id, ranch_readings in readings.items():
         for reading in sorted(ranch_readings, key=attrgetter("report_number")):
             collar_readings[reading.dev_eui, ranch_id].append(reading)
+            earliest_times[reading.dev_eui] = min(reading.read_at, earliest_times.get(reading.dev_eui, inf))
     counter_rows: list[tuple[object, ...]] = []
     day_rows: list[tuple[object, ...]] = []
     new_pulses: _NewPulses = defaultdict(list)
     async with database.write(reuses_plans=True) as connection:
         await lock_stimuli(connection, readings)
-        rows = await connection.fetch(_SELECT_COLLARS, sorted({dev_eui for dev_eui, _ in collar_readings}))
+        rows = await connection.fetch(_SELECT_COLLARS, list(earliest_times), list(earliest_times.values()))
         for dev_eui, ranch_id, time_zone_name, stored_values, periods in rows:
             counters = stored = stored_values and Counters._make(stored_values)
             wearings, time_zone = list(map(Wearing._make, periods)), load_time_zone(time_zone_name)
