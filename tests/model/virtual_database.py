@@ -7,7 +7,7 @@ from functools import partial, partialmethod
 
 import asyncpg
 
-from cuesta.storage.connection.primary import BARRIER
+from cuesta.storage.connection.primary import TIMED_BARRIER, WRITE_WAL
 
 # These objects precede the built-in ones in the search path.
 SCHEMA_SQL = """
@@ -100,7 +100,7 @@ class VirtualDatabase:
         virtual_time = self._virtual_time
         latency_s = virtual_time.draw_latency_s()
         await virtual_time.wait_latency(latency_s)
-        if query == BARRIER:
+        if query in (TIMED_BARRIER, WRITE_WAL):
             return "SELECT 0"  # This server has no standby, so a replication barrier only takes time.
         if not connection.is_closed() and not connection.is_in_transaction():
             timeouts_s = {

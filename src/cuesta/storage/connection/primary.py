@@ -31,10 +31,11 @@ ROLLBACK_TIMEOUT_S = 2.0
 HEARTBEAT_INTERVAL_S = 5.0
 IDLE_TIMEOUT_S = 60.0  # A connection that only a burst has needed is then closed.
 FULL_SERVER_RETRY_INTERVAL_S = 1.0
+_TIMING_INTERVAL_S = 0.1  # Timing a barrier takes three more statements, so a busy process times only some.
 # A transaction that writes no WAL commits without waiting for the standby.
 WRITE_WAL = "SELECT pg_logical_emit_message(true, 'cuesta', '')"
 # The row count is the commit's duration in ms, because asyncpg returns only the tag of a compound statement.
-BARRIER = f"""
+TIMED_BARRIER = f"""
     BEGIN; {WRITE_WAL}; COMMIT;
     SELECT FROM generate_series(
         1, least(1e3 * date_part('epoch', clock_timestamp() - statement_timestamp()), 3e3)::integer
@@ -77,6 +78,7 @@ _SERVER_SETTINGS = {
     "statement_timeout": "60s",
     "lock_timeout": "5s",
     "jit": "off",  # Compilation takes longer than any of these queries.
+    "max_parallel_workers_per_gather": "0",  # A reused plan overestimates a log, and forks for each call.
     "plan_cache_mode": "force_custom_plan",  # A plan cached while a table was empty would scan all of it.
     "random_page_cost": "1.1",  # The working set is cached. The default favours scans of whole tables.
 }
@@ -128,6 +130,7 @@ class Primary:
         self._spare_lock = asyncio.Lock()
         self._server_full_until = 0.0
         self._barrier_lock = asyncio.Lock()
+        self._timed_at = -inf
         self._next_barrier: asyncio.Task[bool] | None = None
         self._failure = "the connection was closed"
         self._heartbeats = asyncio.create_task(self._send_heartbeats())
@@ -293,10 +296,11 @@ class Primary:
         async with self._barrier_lock:
             self._next_barrier = None
             started_at = time.monotonic()
+            is_timed = started_at - self._timed_at >= _TIMING_INTERVAL_S
             try:
                 async with asyncio.timeout(BARRIER_TIMEOUT_S):
                     with require_replication(self._control):
-                        tag = await self._control.execute(BARRIER)
+                        tag = await self._control.execute(TIMED_BARRIER if is_timed else WRITE_WAL)
             except SERVER_ERRORS as error:
                 self._failure = f"replication barrier failed: {describe_error(error)}"
                 # A graceful close cancels the wait. Otherwise each attempt would occupy one of the
@@ -305,9 +309,11 @@ class Primary:
                     await asyncio.wait_for(self._control.close(), CLOSE_TIMEOUT_S)
                 self.close()
                 return False
-            commit_time_s = int(tag.removeprefix("SELECT ")) / 1000
-            self.admission.record_commit_time(commit_time_s)
-            self.round_trip_s = max(time.monotonic() - started_at - commit_time_s, 0.0)
+            if is_timed:
+                self._timed_at = started_at
+                commit_time_s = int(tag.removeprefix("SELECT ")) / 1000
+                self.admission.record_commit_time(commit_time_s)
+                self.round_trip_s = max(time.monotonic() - started_at - commit_time_s, 0.0)
             return True
 
 
