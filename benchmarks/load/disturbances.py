@@ -49,6 +49,11 @@ async def kill_node(cluster, generators, duration_s):
     await cluster.inject_fault("kill", "backend")
 
 
+async def pause_primary(cluster, generators, duration_s):
+    """A paused primary is silent, like one that is cut off."""
+    await pause_services([cluster.database.nodes[await cluster.database.find_primary()]], duration_s)
+
+
 async def slow_database(cluster, generators, duration_s):
     """Let the primary run for 20 ms in every 500."""
     end_time = time.monotonic() + duration_s

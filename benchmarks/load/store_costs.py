@@ -133,19 +133,23 @@ def main():
     duration_s = arguments.duration
     rates = [arguments.rate, 0, 0] if arguments.idle else [arguments.rate] * 2
     schedule = ((measure_costs, (len(rates) - 1) * duration_s, duration_s),)
-    case = Case(rates, duration_s, schedule, arguments.collars, arguments.nodes, arguments.cores)
+    case = Case(
+        rates,
+        duration_s,
+        schedule,
+        arguments.collars,
+        arguments.nodes,
+        arguments.cores,
+        console_count=arguments.consoles,
+    )
     report = run_case(
         case,
         arguments.dialect,
         group_fraction=arguments.group_fraction,
-        console_count=arguments.consoles,
         warms_up=not arguments.first_contacts,
     )
     for phase in report.phases:
         print_phase(phase, duration_s)
-        if arguments.consoles:
-            console = phase.operations["console"]
-            print(f"consoles: p50 {console.p50_ms} ms, p99 {console.p99_ms} ms")
     print(f"wrong {len(report.violations)}")
 
 

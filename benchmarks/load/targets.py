@@ -4,7 +4,8 @@
 
 Each line is one phase: the offered and the answered uplinks per second; failed webhooks; failed receipts and
 escapes; the p99 of enqueues, the slowest emergency release and the p99 of edits and reads, in ms; the cores
-of the nodes, the ingress and the store; and the busiest node's main process.
+of the nodes, the ingress and the store; the busiest node's main process; and the p50 and p99 of the time
+until consoles show a receipt, in ms.
 """
 
 import argparse
@@ -41,6 +42,7 @@ class Case:
     core_count: int = 3
     large_ranch_size: int = 0
     backlog_at_s: int | None = None
+    console_count: int = 0
 
 
 def build_pause_case(duration_s):
@@ -53,7 +55,11 @@ def build_ramp(node_count):
 
 
 build_million_case = partial(Case, collar_count=1_000_000, node_count=10, core_count=16)
+# A stream worker has 233 views, and inherits as many as when 2 of 12 fail with three million collars.
+build_console_case = partial(Case, collar_count=300_000, core_count=6, console_count=1000)
 CASES = {
+    "consoles-takeover": build_console_case([1500] * 10, 5, ((disturbances.kill_node, 20, 0),)),
+    "consoles-failover": build_console_case([1500] * 16, 5, ((disturbances.pause_primary, 20, 40),)),
     "burst": Case([1100, 11_000, 1100], 16),
     **{f"pause-{duration_s}": build_pause_case(duration_s) for duration_s in (4, 8, 30)},
     "ingress-restart": Case([1100] * 2, 10, ((disturbances.restart_ingress, 5, 0),)),
@@ -94,9 +100,7 @@ def build_environment_by_ranch(ranches, traffic, key, queue_urls, broker_urls):
     }
 
 
-def run_case(
-    case, dialect, seed=1, prints_timeline=False, group_fraction=0.0, console_count=0, warms_up=True
-):
+def run_case(case, dialect, seed=1, prints_timeline=False, group_fraction=0.0, warms_up=True):
     cpus = os.sched_getaffinity(0)
     timeline = Timeline()
     duration_s = len(case.rates) * case.phase_duration_s
@@ -120,7 +124,7 @@ def run_case(
         ),
         large_ranch_size=case.large_ranch_size,
         warms_up=warms_up,
-        console_count=console_count,
+        console_count=case.console_count,
     )
     try:
         report = uvloop.run(run_bench(options, timeline.record_step))
@@ -149,7 +153,7 @@ def print_phase(phase, duration_s):
         sum(each.cpu_cores for name, each in services.items() if name.startswith(prefixes))
         for prefixes in ("backend", ("ingress", "nginx"), ("database", "etcd"))
     )
-    receipts = operations["receipt"]
+    receipts, console = operations["receipt"], operations.get("console")
     print(
         f"{phase.offered_rate:.0f}>{operations['uplink'].success_count // duration_s}",
         f"f{operations['webhook'].failure_count}",
@@ -158,6 +162,11 @@ def print_phase(phase, duration_s):
         f"a{format_ms(operations['edit'].p99_ms)}/{format_ms(operations['read'].p99_ms)}",
         f"{nodes:.1f}+{ingress:.1f}+{store:.1f}",
         f"{max(each.main_process_cpu_cores for name, each in services.items() if 'backend' in name):.2f}",
+        *(
+            [f"c{format_ms(console.p50_ms)}/{format_ms(console.p99_ms)}"]
+            if console and console.success_count
+            else []
+        ),
     )
 
 

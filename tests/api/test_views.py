@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 import json
 import time
+from copy import deepcopy
 from datetime import UTC, datetime, timedelta
 
 import pytest
 
 from cuesta.api.views import hub, reads
-from cuesta.client.transport import ApiError
+from cuesta.client.transport import ApiError, UnavailableError
 from cuesta.domain.status import SILENCE_S
 from cuesta.protocol.fence import snap_point
 from cuesta.protocol.records import Condition, Rejection
@@ -18,6 +19,8 @@ from cuesta.protocol.tags import ReceiptKind
 from cuesta.schema.views import ViewUpdate
 from cuesta.storage.collars import change_feed, status_log
 from cuesta.storage.contacts.contacts import record_rejections, write_contacts
+from cuesta.storage.contacts.first_contacts import publish_first_contacts
+from cuesta.storage.errors import StoreUnavailableError
 from tests.support.api import (
     ADMIN_TOKEN,
     EAST_PADDOCK,
@@ -201,6 +204,86 @@ async def test_a_view_is_reloaded_if_the_log_may_have_been_pruned(ranch, without
     monkeypatch.setattr(status_log, "RETENTION_S", 0)
     await ranch.acknowledge_edit(edit)
     await watcher.wait_until_equal(["id", "readiness"])
+
+
+def record_calls(monkeypatch, module, name):
+    function, calls = getattr(module, name), []
+
+    def record_call(*arguments):
+        calls.append(arguments)
+        return function(*arguments)
+
+    monkeypatch.setattr(module, name, record_call)
+    return calls
+
+
+async def test_published_first_contacts_reload_no_view_and_hide_no_edit(
+    ranch, without_turns, stack, monkeypatch
+):
+    watcher = await watch_settled_ranch(stack, ranch)
+    reloads = record_calls(monkeypatch, reads, "reload_view")
+    await publish_first_contacts(ranch.database, {ranch.id: ranch.dev_euis[:1]})
+    await ranch.report_contact(ranch.dev_euis[0])
+    await watcher.wait_until_equal(["id"])
+    assert not [view for _, view, *_ in reloads if view.ranch_id == ranch.id]
+    await ranch.move_herd()
+    await publish_first_contacts(ranch.database, {ranch.id: ranch.dev_euis[1:]})
+    await watcher.wait_until_equal()
+
+
+async def test_reloads_alone_show_every_status_without_a_scan(ranch, without_turns, stack, monkeypatch):
+    async def request_reloads(_context, views, earlier):
+        views[ranch.id].is_stale = True
+        return earlier, []
+
+    await report_fix(ranch, 1200)
+    watcher = await watch_settled_ranch(stack, ranch)
+    monkeypatch.setattr(reads, "run_tick", request_reloads)
+    scans = record_calls(monkeypatch, change_feed, "read_changes")
+    counts = "id", "readiness", "collar_count", "ready_count", "attention_count"
+    edit = await ranch.move_herd()
+    await watcher.wait_until_equal(counts)
+    await ranch.acknowledge_edit(edit)
+    await watcher.wait_until_equal(counts)
+    await await_silence(ranch)
+    await watcher.wait_until_equal(counts)
+    assert "silent" in watcher.copy.collars[ranch.dev_euis[0]]["flags"]
+    await report_fix(ranch, 200)
+    await ranch.send_request("DELETE", f"/collars/{ranch.dev_euis[2]}")
+    await watcher.wait_until_equal(counts)
+    assert not [snapshot for snapshot, *_ in scans if snapshot.ranch_id == ranch.id]
+
+
+async def test_a_tick_resumes_a_recent_cursor_while_no_reload_can_start(ranch, stack, monkeypatch):
+    await report_fix(ranch, 600)
+    watcher = await stack.enter_async_context(watch_ranch(ranch))
+    for _ in range(2):  # A process's first tick reloads every view.
+        await watcher.read_update()
+    copy = deepcopy(watcher.copy)
+    await ranch.send_request("DELETE", f"/collars/{ranch.dev_euis[2]}")
+    await ranch.report_contact(ranch.dev_euis[1])
+    await watcher.wait_until_equal()
+    await report_fix(ranch, 300)
+    await watcher.wait_until_equal()
+    monkeypatch.setattr(hub, "_RELOAD_CONCURRENCY", 0)
+    await ranch.report_contact(ranch.dev_euis[1], offset_m=(150, 150))
+    async with watch_ranch(ranch, copy) as newcomer:
+        assert not newcomer.first_update["is_reset"]
+        assert await newcomer.wait_until_equal() == []
+
+
+async def test_a_view_outlasts_a_failed_reload(ranch, without_turns, stack, monkeypatch):
+    async def fail_reload(*_):
+        raise StoreUnavailableError("no primary")
+
+    copy = (await watch_settled_ranch(stack, ranch)).copy
+    monkeypatch.setattr(reads, "reload_view", fail_reload)
+    with pytest.raises(UnavailableError):
+        await stack.enter_async_context(watch_ranch(ranch))
+    monkeypatch.setattr(hub, "_RELOAD_CONCURRENCY", 0)
+    await ranch.report_contact(ranch.dev_euis[0])
+    async with watch_ranch(ranch, copy) as newcomer:
+        assert await newcomer.wait_until_equal(["id"]) == []
 
 
 async def test_pruning_keeps_the_entries_since_its_previous_call(ranch):

@@ -125,3 +125,9 @@ async def test_idle_workers_are_not_limited_after_an_overload(requests):
     )
     scope = {"method": "GET", "path": "/v1/ranches/north"}
     assert isinstance(requests._admission.admit_request("north", scope, False, 0), contextlib.nullcontext)
+
+
+async def test_the_streams_of_views_are_never_refused(requests):
+    requests.path = "/view/stream"
+    await requests.send_requests(2 * overload.MAX_WAITING_API_REQUESTS)
+    assert (len(requests.started), requests.refusals) == (2 * overload.MAX_WAITING_API_REQUESTS, [])

@@ -69,7 +69,7 @@ async def authorize_request(request: Request) -> None:
     )
     record = _select_record(records, request.path_params.get("ranch_id"))
     if record.last_used_at is None or datetime.now(UTC) - record.last_used_at > tokens.LAST_USE_RESOLUTION:
-        context.tasks.start(tokens.record_use(context.database, record.id))
+        context.token_uses.record_use(context.database, context.tasks, record.id)
     accesses = list(map(_convert_record, records))
     request.state.caller = accesses[records.index(record)]
     request.state.accesses = accesses

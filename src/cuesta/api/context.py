@@ -15,6 +15,7 @@ from cuesta.api.event_polls import EventPolls
 from cuesta.api.live_view import LiveView
 from cuesta.api.proof_slots import ProofSlots
 from cuesta.api.releases.applier import ReleaseApplier
+from cuesta.api.token_uses import TokenUses
 from cuesta.domain.clock import Clock
 from cuesta.forecast.processes import PredictionProcesses
 from cuesta.service.overload import UploadSlots
@@ -36,6 +37,7 @@ class ApiContext:
     event_polls: EventPolls = field(default_factory=EventPolls)
     event_counters: EventCounters = field(default_factory=EventCounters)
     prediction_processes: PredictionProcesses = field(default_factory=PredictionProcesses)
+    token_uses: TokenUses = field(default_factory=TokenUses)
     overview_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     release_applier: ReleaseApplier = field(default_factory=ReleaseApplier)
     tasks: BackgroundTasks = field(default_factory=BackgroundTasks)

@@ -142,6 +142,12 @@ def is_stream_request(scope: Scope) -> bool:
     return bool(_STREAM_PATH.match(scope["path"]))
 
 
+def is_sheddable_request(scope: Scope) -> bool:
+    """The request of a view's stream costs little more than its refusal, and `ViewHub` limits the reads."""
+    match = _STREAM_PATH.match(scope["path"])
+    return scope["path"].startswith("/v1/") and not (match and match[2] == "view")
+
+
 def is_bulk_request(scope: Scope) -> bool:
     """Return whether the request may take seconds of CPU time, or stay open."""
     has_bulk_path = bool(_BULK_PATH.match(scope["path"])) or is_stream_request(scope)

@@ -17,11 +17,13 @@ from cuesta.api.views.ranch import WatchedRanch
 from cuesta.api.views.subscribers import HEARTBEAT_INTERVAL_S, Subscriber
 from cuesta.storage.collars.change_feed import Snapshot
 from cuesta.storage.connection.admission import WorkClass
-from cuesta.storage.errors import RequestError
+from cuesta.storage.errors import RequestError, StoreUnavailableError
 
 TICK_INTERVAL_S = 0.5
-_LINGER_S = 60.0  # A view outlasts its last stream, so that a reconnection or a failover does not rebuild it.
-_RELOAD_CONCURRENCY = 2
+_LINGER_S = 90.0  # A view outlasts its last stream, so that a reconnection or a failover does not rebuild it.
+_RELOAD_CONCURRENCY = 6  # A reload mostly waits: for a connection, the barrier and the ranch's owner.
+_MAX_QUEUED_ASSESSMENTS = 8
+_MAX_SWEEP_DELAY_S = 2.0  # Ticks skip a view that is reloaded continually, so a reload then scans it.
 _MAX_REPORTS_PER_TICK = 64
 _COLLARS_PER_RANCH = 400  # A larger ranch weighs as much as several.
 
@@ -83,12 +85,16 @@ class ViewHub:
             view.sweep_at = self._draw_due_time(_SWEEP_PACE)
         now = time.monotonic()
         views = [view for view in self._views.values() if not view.is_reloading]
-        self._waiting.update((view, None) for view in views if view.is_stale and view.subscribers)
+        # Open streams wait for their reload, so they precede the newcomers that the tick has not admitted.
+        stale_views = [
+            view for view in self._waiting | dict.fromkeys(views) if view.is_stale and view.subscribers
+        ]
+        self._waiting = dict.fromkeys([*stale_views, *(view for view in self._waiting if view.newcomers)])
         assessed_before = now - self._compute_interval_s(_ASSESSMENT_PACE)
         if overdue := [view for view in views if view.assessed_at < assessed_before and view.subscribers]:
             # A few at a time leave room for the reloads that a farmer awaits.
             overdue.sort(key=lambda view: view.assessed_at)
-            count = max(0, 4 * _RELOAD_CONCURRENCY - len(self._waiting))
+            count = max(0, _MAX_QUEUED_ASSESSMENTS - len(self._waiting))
             self._waiting.update((view, None) for view in overdue[:count])
         self._start_reloads()
         if self._reports is None or self._reports.done():
@@ -114,16 +120,22 @@ class ViewHub:
         ):
             del self._waiting[view]
             view.newcomers = [newcomer for newcomer in view.newcomers if not newcomer.is_closed]
-            view.is_stale, view.is_reloading = False, True
+            view.is_reloading = True
             view.reload_count += 1
             self._reloads.add(self._context.tasks.start(self._reload_view(view)))
 
     async def _reload_view(self, view: WatchedRanch) -> None:
+        was_stale, had_log_gap, checkpoint = view.is_stale, view.has_log_gap, view.checkpoint
+        view.is_stale = view.has_log_gap = False
         try:
-            assessed_before = time.monotonic() - self._compute_interval_s(_ASSESSMENT_PACE)
-            await reads.reload_view(self._read_context, view, assessed_before)
+            now = time.monotonic()
+            assessed_before = now - self._compute_interval_s(_ASSESSMENT_PACE)
+            logged_until = None if had_log_gap or now > view.sweep_at + _MAX_SWEEP_DELAY_S else self._snapshot
+            await reads.reload_view(self._read_context, view, logged_until, assessed_before)
         except Exception as error:
-            view.is_stale = True
+            # A failed read has not changed the view, which a tick can therefore continue after the outage.
+            view.has_log_gap |= had_log_gap or not isinstance(error, StoreUnavailableError)
+            view.is_stale |= was_stale or view.has_log_gap
             for subscriber in view.newcomers + view.subscribers:
                 subscriber.close(error)
             view.newcomers.clear()
@@ -131,7 +143,8 @@ class ViewHub:
                 self._context.tasks.record_failure("reload_view", error)
         finally:
             view.is_reloading = False
-            view.sweep_at = self._draw_due_time(_SWEEP_PACE)
+            if view.checkpoint is not checkpoint:
+                view.sweep_at = self._draw_due_time(_SWEEP_PACE)
             view.report_at = min(view.report_at, self._draw_due_time(_REPORT_PACE))
             self._reloads.discard(asyncio.current_task())
         self._start_reloads()

@@ -21,6 +21,7 @@ from cuesta.api.live_view import RanchView
 from cuesta.api.local_times import list_utc_offsets
 from cuesta.api.views.contacts import ViewContacts
 from cuesta.api.views.herds import HerdPlan, HerdView
+from cuesta.api.views.history import ViewHistory
 from cuesta.api.views.subscribers import HEARTBEAT_INTERVAL_S, Subscriber
 from cuesta.schema.views import RanchHeader
 from cuesta.storage.collars.change_feed import Changes, Checkpoint, Position
@@ -61,10 +62,12 @@ class WatchedRanch:
         self.checkpoint: Checkpoint | None = None  # Every change of a collar before it has been sent.
         self.logged_dev_euis: set[str] = set()  # Their changes of status have not been sent.
         self.contacts = ViewContacts()
+        self.history = ViewHistory()
         self.herds: dict[str, HerdView] = {}
         self.report = OwnerReport(Raw(b"[]"), None)
         self.next_report: OwnerReport | None = None
         self.is_stale = True  # Only a reload can continue the view.
+        self.has_log_gap = True  # Entries of the logs are missing, so that reload must scan the ranch.
         self.is_reloading = False
         self.reload_count = 0
         # These three are times of the monotonic clock.
@@ -77,6 +80,12 @@ class WatchedRanch:
     @property
     def collar_count(self) -> int:
         return len(self._members)
+
+    def has_collar(self, dev_eui: str) -> bool:
+        return dev_eui in self._members
+
+    def list_resumable_newcomers(self) -> list[Subscriber]:
+        return [newcomer for newcomer in self.newcomers if newcomer.position.since in self.history]
 
     def list_edits(self) -> list[EditStatus]:
         return [edit for herd in self.herds.values() for edit in herd.edits if edit]
@@ -128,6 +137,7 @@ class WatchedRanch:
     ) -> Update:
         self.contacts.apply_collars(collars, removed, is_reset)
         if is_reset:
+            self.history = ViewHistory()
             self._members.clear()
             self._member_counts.clear()
         cohort_ids: set[str | None] = set()
@@ -145,6 +155,7 @@ class WatchedRanch:
 
     def set_checkpoint(self, checkpoint: Checkpoint) -> Update:
         self.checkpoint = checkpoint
+        self.history.add_checkpoint(checkpoint)
         return {"cursor": encode_cursor(Position(checkpoint))}
 
     def publish_update(self, update: Update, reading: Reading) -> None:

@@ -75,7 +75,7 @@ class ApiAdmission:
 
         `running_count` is the number of requests in the interactive workers.
         """
-        if is_urgent or not self._is_limited(running_count) or not scope["path"].startswith("/v1/"):
+        if is_urgent or not (self._is_limited(running_count) and overload.is_sheddable_request(scope)):
             return nullcontext()
         slot = self._read_slot if scope["method"] in ("GET", "HEAD") else self._write_slot
         return slot.acquire(ranch_id, overload.is_bulk_request(scope))

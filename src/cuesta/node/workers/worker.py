@@ -31,6 +31,7 @@ from cuesta.service.overload import (
     ApiRefusals,
     build_overload_error,
     is_bulk_request,
+    is_sheddable_request,
 )
 from cuesta.service.runtime.clock import VerifiedClock
 from cuesta.service.runtime.tasks import BackgroundTasks
@@ -107,7 +108,7 @@ class ApiWorker:
 
     async def _find_refusal(self, request_id: int, scope: Scope) -> HttpError | None:
         work_class = classify_request(scope)
-        is_sheddable = work_class in self._refusals and scope["path"].startswith("/v1/")
+        is_sheddable = work_class in self._refusals and is_sheddable_request(scope)
         if is_sheddable and self._database.create_view(work_class).queue_delay_s > MAX_API_QUEUE_DELAY_S:
             return self._refusals[work_class].build_error()
         is_late = time.monotonic() - scope["arrival"].read_at > LATE_API_REQUEST_DELAY_S

@@ -4,6 +4,7 @@ PostgreSQL stamps each row with the transaction that wrote it. A snapshot sees e
 horizon, so a row with a lower stamp is as that snapshot saw it. No writer has to maintain anything.
 """
 
+from collections.abc import Collection
 from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct
@@ -24,11 +25,13 @@ _CHANGED_COLLARS = f"""
         OR coalesce(seen_at, registered_at) + {SILENCE_S} BETWEEN SYMMETRIC $6 AND $2
     ) ORDER BY dev_eui LIMIT $5
 """
-_NEW_DEPARTURES = f"""
-    SELECT dev_eui FROM departures d WHERE ranch_id = $1 AND dev_eui > $2
-        AND {_IS_NEW(table="d", horizon="$3")}
+_SELECT_DEPARTURES = """
+    SELECT dev_eui FROM departures d WHERE ranch_id = $1 AND {}
         AND NOT EXISTS (SELECT FROM collars WHERE dev_eui = d.dev_eui AND ranch_id = $1)
-"""
+""".format
+_NEW_DEPARTURES = _SELECT_DEPARTURES(f"dev_eui > $2 AND {_IS_NEW(table='d', horizon='$3')}")
+# The subquery is hashed. A reused plan would search an array linearly for each collar.
+_REVISED_COLLARS = "(c.revision > $3 OR c.dev_eui IN (SELECT unnest($4::text[])))"
 
 
 class Checkpoint(Struct, frozen=True, array_like=True):
@@ -92,11 +95,26 @@ async def read_changes(ranch: RanchSnapshot, position: Position, limit: int) -> 
         rows = await ranch.connection.fetch(_NEW_DEPARTURES, ranch.ranch_id, after, str(since.horizon))
         removed = [row["dev_eui"] for row in rows]
     start = position.pass_start or present
+    position = Position(since, start, collars[-1].dev_eui) if len(collars) == limit else Position(start)
+    return _build_changes(collars, removed, is_reset, position)
+
+
+async def read_revised_collars(ranch: RanchSnapshot, revision: int, dev_euis: Collection[str]) -> Changes:
+    """Return what operations have changed after the ranch's `revision`, and the collars of `dev_euis`.
+
+    This reads no other collar's contact, so the result has no checkpoint.
+    """
+    collars = await select_collars(ranch, _REVISED_COLLARS, revision, list(dev_euis))
+    rows = await ranch.connection.fetch(_SELECT_DEPARTURES("revision > $2"), ranch.ranch_id, revision)
+    return _build_changes(collars, [row["dev_eui"] for row in rows], False, Position())
+
+
+def _build_changes(collars: list[Collar], departed: list[str], is_reset: bool, position: Position) -> Changes:
     return Changes(
         [collar for collar in collars if collar.retired_at is None],
-        removed + [collar.dev_eui for collar in collars if collar.retired_at is not None],
+        departed + [collar.dev_eui for collar in collars if collar.retired_at is not None],
         is_reset,
-        Position(since, start, collars[-1].dev_eui) if len(collars) == limit else Position(start),
+        position,
     )
 
 

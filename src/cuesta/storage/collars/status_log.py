@@ -15,7 +15,7 @@ from cuesta.protocol.records import Contact
 from cuesta.storage.collars.change_feed import Snapshot
 from cuesta.storage.connection.database import Connection, Database
 
-RETENTION_S = 20.0  # An entry is kept for at least this long after its commit.
+RETENTION_S = 90.0  # An entry is kept for at least this long after its commit, which outlasts a failover.
 # For a transaction that writes `contact_log` itself, and for a restore, which resets every view.
 SUSPEND_STATUS_LOG = "SELECT set_config('cuesta.suspends_status_log', 'on', true)"
 
@@ -51,8 +51,10 @@ def encode_batch(contacts: Iterable[Contact]) -> bytes:
 async def read_entries(
     connection: Connection, earlier: Snapshot | None, present: Snapshot, ranch_ids: Collection[str]
 ) -> Entries | None:
-    """Return the entries of `ranch_ids` after `earlier`, or None if some can have been pruned."""
-    if earlier is None or not 0 <= present.time - earlier.time < RETENTION_S:
+    """Return the entries of `ranch_ids` after `earlier`, or None after a restore or a possible pruning."""
+    if earlier is None or earlier.counter_floor != present.counter_floor:
+        return None
+    if not 0 <= present.time - earlier.time < RETENTION_S:
         return None
     selected_ids = set(ranch_ids)
     [(statuses, batches)] = await connection.fetch(

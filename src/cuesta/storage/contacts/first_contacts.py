@@ -33,6 +33,11 @@ _SELECT_CONTACTS = """
         FROM contacts WHERE dev_eui = listed.id OFFSET 0
     ) c WHERE ranch_id = $1 AND revision > $2
 """
+_SELECT_UNCHANGED_RANCHES = """
+    SELECT id FROM unnest($1::text[], $2::bigint[]) AS listed (id, since)
+    WHERE (SELECT revision FROM ranches WHERE ranch_id = id) - since
+        = (SELECT count(*) FROM first_contacts WHERE ranch_id = id AND revision > since)
+"""
 
 
 async def publish_first_contacts(database: Database, dev_euis: Mapping[str, Collection[str]]) -> set[str]:
@@ -43,6 +48,14 @@ async def publish_first_contacts(database: Database, dev_euis: Mapping[str, Coll
         )
         get_changed_ranch_ids(connection).update(revised_ids)
     return set(existing_ids).difference(revised_ids)
+
+
+async def find_unchanged_ranches(connection: Connection, revisions: Mapping[str, int]) -> set[str]:
+    """Return the ids of the ranches whose revisions after `revisions` have only published first contacts."""
+    if not revisions:
+        return set()
+    rows = await connection.fetch(_SELECT_UNCHANGED_RANCHES, list(revisions), list(revisions.values()))
+    return {row["id"] for row in rows}
 
 
 async def fetch_first_contacts(connection: Connection, ranch_id: str, since_revision: int) -> list[Contact]:

@@ -2,7 +2,7 @@
 
 import json
 import uuid
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 from operator import attrgetter
@@ -207,13 +207,13 @@ async def list_tokens(
     return [TokenRecord(*row) for row in rows]
 
 
-async def record_use(database: Database, token_id: str) -> None:
-    async with database.write() as connection:
-        await connection.execute(
-            """UPDATE tokens SET last_used_at = now()
-            WHERE token_id = (SELECT token_id FROM tokens WHERE token_id = $1 FOR UPDATE SKIP LOCKED)""",
-            token_id,
-        )
+async def record_uses(database: Database, token_ids: Iterable[str]) -> None:
+    await database.commit(
+        """UPDATE tokens SET last_used_at = now() WHERE token_id = ANY (ARRAY(
+            SELECT token_id FROM tokens WHERE token_id = ANY ($1) FOR UPDATE SKIP LOCKED
+        ))""",
+        list(token_ids),
+    )
 
 
 async def log_token_changes(
