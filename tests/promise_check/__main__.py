@@ -1,6 +1,6 @@
 """Records what clients send and receive while a real cluster has faults, and checks that history.
 
-    python -m tests.promise_check record history.jsonl --seed 1 --duration-s 300
+    python -m tests.promise_check record history.jsonl --seed 1 --duration-s 600
     python -m tests.promise_check check history.jsonl
 
 `check` exits 1 on a violation, and 2 if the history is incomplete. A history always gives the same result.
@@ -16,7 +16,19 @@ from tests.promise_check.checker.evaluation import evaluate_rules
 from tests.promise_check.checker.history import IncompleteHistoryError
 from tests.promise_check.records import read_records
 
-FAULT_KINDS = ("backend", "database", "machine", "overlap", "restart", "ingress", "link", "release", "clock")
+FAULT_KINDS = (
+    "backend",
+    "database",
+    "machine",
+    "overlap",
+    "restart",
+    "ingress",
+    "link",
+    "release",
+    "pending_release",
+    "network",
+    "clock",
+)
 
 
 def parse_arguments(arguments):
@@ -25,8 +37,9 @@ def parse_arguments(arguments):
     record = commands.add_parser("record")
     record.add_argument("history_path", type=Path)
     record.add_argument("--seed", type=int, default=1)
-    record.add_argument("--duration-s", type=float, default=300)
+    record.add_argument("--duration-s", type=float, default=600)
     record.add_argument("--ranch-count", type=int, default=8)
+    record.add_argument("--group-ranch-count", type=int, default=2, help="any adds a warm-up of 6 minutes")
     record.add_argument("--faults", nargs="*", choices=FAULT_KINDS, default=FAULT_KINDS[:-1])
     record.add_argument("--faketime-library", type=Path)
     check = commands.add_parser("check")

@@ -1,7 +1,8 @@
 """A small history without a violation, to which every rule applies.
 
 One collar gets a fence, is split into a new herd, escapes and returns. An edit gets 429, and the ranch is
-released. In other ranches, the staff release an area twice, and a collar is transferred and stolen.
+released. In other ranches, the staff release an area twice, a collar is transferred and stolen,
+and a group gets a fence.
 Each record has a label, by which a test can change it.
 """
 
@@ -13,6 +14,7 @@ TRADED_DEV_EUI = "02C0000000000003"
 POSITION = {"longitude": 0.0001, "latitude": 0.0002}
 RINGS = [[[0, 0], [100, 0], [0, 100]]]
 GEOMETRY = {"type": "Polygon", "coordinates": [[[0, 0], [0.001, 0], [0, 0.001], [0, 0]]]}
+RANCH_FIELDS = {"is_lossy": False, "has_groups": False, "network_id": "default"}
 
 
 def format_time(unix_time):
@@ -37,10 +39,13 @@ def build_attempt(time, key, status, code=None):
 
 def build_report(label, time, version, containment, escape_count):
     fields = {"dev_eui": DEV_EUI, "containment": containment, "receipts": [["confirmed", version]]}
-    fields |= {"position": [10, 20], "has_position": True, "stimuli": [time, 1], "has_stimuli": True}
+    fields |= {"position": [10, 20], "position_form": "whole", "stimuli": [time, 1], "has_stimuli": True}
+    status = [escape_count, version, 0, 0]
+    fields |= {"active_version": version, "has_area": False, "status": status, "reported_status": status}
+    webhook = {"report_id": label, "network_id": "default", "status": 204}
     return {
         f"{label} report": build_record("report", time, report_id=label, escape_count=escape_count, **fields),
-        f"{label} webhook": build_record("webhook", time + 0.2, report_id=label, status=204),
+        f"{label} webhook": build_record("webhook", time + 0.2, **webhook),
     }
 
 
@@ -144,6 +149,64 @@ def build_area_records():
     return {label: record | {"ranch_id": "area"} for label, record in records.items()}
 
 
+def build_view_records():
+    items = [build_collar(1, "contained")]
+    return {
+        "view update": build_record("view_update", 52, has_cursor=True, is_reset=False),
+        "view read": build_record("view_collars", 52, items=items),
+        "receipt read": build_record("receipt_read", 53, items=items),
+        "final view": build_record("final_view", 91, items=items, lists=[items, items]),
+    }
+
+
+def build_network_records():
+    """The ranch moves to a second network after its last report, which that network repeats."""
+    move = {"name": "move", "body": {"network_id": "second"}}
+    owners = {"owners_before": {"ranch": "node"}, "owners_after": {"ranch": "node"}}
+    crash = dict.fromkeys(("was_fenced", "was_pending", "is_released"), True)
+    return {
+        "other queue": build_record(
+            "other_queue", 30, dev_eui=DEV_EUI, network_id="second", has_downlink=False
+        ),
+        "move": build_record("network_operation", 82, **move),
+        "moved webhook": build_record("webhook", 83, report_id=DEV_EUI, network_id="second", status=204),
+        "move read": build_record("move_read", 84, is_complete=True),
+        "move end": build_record("network_operation", 85, name="move_end"),
+        "foreign webhook": build_record("webhook", 86, report_id="first", network_id="default", status=403),
+        "outage": build_record("network_outage", 87, network_id="default", is_delivered=True, **owners),
+        "release crash": build_record("release_crash", 88, **crash),
+    }
+
+
+def build_group_records():
+    """Of two members, one is stolen and leaves. The other reports low bits first, and then gets a fence."""
+    member, stolen = {"dev_eui": "02C0000000000005"}, {"dev_eui": "02C0000000000006"}
+    members = {each["dev_eui"]: "cows" for each in (member, stolen)}
+    fence_group = {"dev_euis": [member["dev_eui"]], "after": {"geometry": GEOMETRY}}
+    setup = RANCH_FIELDS | {"has_groups": True, "members": members, "event_types": []}
+    report = build_report("partial", 5, 0, None, None)
+    report["partial report"] |= member | {"position_form": "low_bits", "receipts": [], "has_stimuli": False}
+    records = {
+        "group ranch": build_record("ranch", 1, **setup),
+        **report,
+        "membership": build_record("membership", 6, group_id="group", member_index=0, **member),
+        "stolen membership": build_record("membership", 7, group_id="group", member_index=1, **stolen),
+        "member theft": build_operation("theft", 10, None) | {"target": stolen},
+        "departure": build_record("membership", 15, group_id=None, member_index=None, **stolen),
+        "group edit": build_operation(
+            "edit", 20, {"herd_id": "cows", "geometry": GEOMETRY}, 1, [fence_group]
+        ),
+        "first frame": build_record("group_frame", 25, session_id="session", frame_counter=0, payload="01"),
+        "second frame": build_record("group_frame", 55, session_id="session", frame_counter=16, payload="02"),
+        "message": build_record("group_message", 55, group_id="group", version=1, member_indices=[0]),
+        "reception": build_record("group_reception", 55, has_activated=True, **member),
+        "group activation": build_record("enforcement", 55, version=1, rings=RINGS, **member),
+        "group final": build_record("final", 90, collars=[], events=[], change_ids=["theft", "edit"]),
+        "member track": build_track(93, member["dev_eui"], (5,)),
+    }
+    return {label: record | {"ranch_id": "groups"} for label, record in records.items()}
+
+
 def build_sample_history():
     """Return the records by label, in order. No two of them share an object."""
     events = [
@@ -165,7 +228,7 @@ def build_sample_history():
     edit = build_operation("edit", 10, {"herd_id": "cows", "geometry": GEOMETRY}, 1, [fence_group])
     records = {
         "ranch": build_record(
-            "ranch", 1, members={DEV_EUI: "cows"}, event_types=["animal_outside"], is_lossy=False
+            "ranch", 1, members={DEV_EUI: "cows"}, event_types=["animal_outside"], **RANCH_FIELDS
         ),
         "review": build_record("review", 9, path=edit["path"], changes=edit["response"]["changes"]),
         "attempt": build_attempt(10, "edit", 201),
@@ -208,6 +271,9 @@ def build_sample_history():
         **build_animal_records(),
         **build_trade_records(),
         **build_area_records(),
+        **build_view_records(),
+        **build_network_records(),
+        **build_group_records(),
         "end": build_record("end", 94),
     }
     return json.loads(json.dumps(records))

@@ -86,6 +86,24 @@ PLANTED_VIOLATIONS = {
     "check_stolen_lists": (("trader final", "stolen_collars"), []),
     "check_stolen_events": (("trader final", "events", 0, "occurred_at"), format_time(35)),
     "check_stolen_fences": (("stolen activation", "version"), 2),
+    "check_undecodable_positions": (("member track", "items", 0, "position", "latitude"), 0.0003),
+    "check_pending_releases": (("release crash", "is_released"), False),
+    "check_committed_views": (("receipt read", "items", 0, "confirmed_version"), 0),
+    "check_current_views": (("view read", "items", 0, "confirmed_version"), 0),
+    "check_view_resumptions": (("view update", "is_reset"), True),
+    "check_final_view": (("final view", "items", 0, "position"), None),
+    "check_foreign_webhooks": (("foreign webhook", "status"), 204),
+    "check_own_webhooks": (("moved webhook", "status"), 403),
+    "check_downlink_networks": (("other queue", "has_downlink"), True),
+    "check_move_completion": (("moved webhook", "network_id"), "default"),
+    "check_network_isolation": (("outage", "is_delivered"), False),
+    "check_outage_placement": (("outage", "owners_after", "ranch"), "other"),
+    "check_frame_counters": (("second frame", "frame_counter"), 0),
+    "check_group_deliveries": (("reception", "has_activated"), False),
+    "check_member_indices": (("stolen membership", "member_index"), 0),
+    "check_named_members": (("message", "member_indices"), [0, 1]),
+    "check_version_fences": (("group activation", "dev_eui"), "02C0000000000006"),
+    "check_stolen_members": (("departure", "group_id"), "other"),
 }
 
 
@@ -128,6 +146,31 @@ def test_a_rule_reports_the_same_violation_in_the_pushed_view(rule_name):
     ]
     violations = evaluate_rules(records)[rule_name].violations
     assert violations and all(each.startswith("view of ") for each in violations)
+
+
+def test_an_effect_of_a_report_that_only_got_403_is_a_violation():
+    records = build_sample_history()
+    records["escape webhook"]["status"] = 403
+    results = evaluate_rules(list(records.values()))
+    assert results["check_track_positions"].violations and results["check_extra_escape_events"].violations
+
+
+@pytest.mark.parametrize(
+    ("position_form", "status", "is_expected"),
+    [
+        ("low_bits", [2, 2, 0, 0], True),
+        ("offset", [2, 2, 0, 0], True),
+        ("brief", [2, 1, 0, 0], True),
+        ("brief", [2, 2, 0, 0], False),
+    ],
+)
+def test_a_track_must_have_a_shortened_position_whose_reference_was_accepted(
+    position_form, status, is_expected
+):
+    records = build_sample_history()
+    records["removal report"] |= {"position_form": position_form, "status": status}
+    del records["track"]["items"][-1]
+    assert bool(evaluate_rules(list(records.values()))["check_track_losses"].violations) == is_expected
 
 
 def test_the_exit_status_distinguishes_correct_violating_and_incomplete_histories(tmp_path):

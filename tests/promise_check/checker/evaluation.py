@@ -16,6 +16,8 @@ from tests.promise_check.checker.rules import (
     escapes,
     events,
     grazing,
+    groups,
+    networks,
     plans,
     proofs,
     requests,
@@ -23,9 +25,10 @@ from tests.promise_check.checker.rules import (
     stimuli,
     stolen_collars,
     tracks,
+    views,
 )
 
-RANCH_RULE_MODULES = (requests, plans, delivery, status, escapes, events, proofs, grazing)
+RANCH_RULE_MODULES = (requests, plans, delivery, status, escapes, events, proofs, grazing, networks, views)
 FLEET_RULE_MODULES = (stimuli, tracks, stolen_collars)
 # The pushed view must meet these too, with each message taken as a read of the collars and of the herds.
 VIEW_RULES = (
@@ -58,8 +61,10 @@ def evaluate_rules(records):
         ("releases", ReleaseHistory(by_kind), list_rules(area_releases)),
         ("fleet", FleetHistory(by_kind), list_rules(*FLEET_RULE_MODULES)),
     ]
-    for ranch_id in (record["ranch_id"] for record in by_kind["ranch"]):
-        subjects.append((ranch_id, RanchHistory(by_ranch[ranch_id]), list_rules(*RANCH_RULE_MODULES)))
+    for setup in by_kind["ranch"]:
+        ranch_id, rules = setup["ranch_id"], list_rules(*RANCH_RULE_MODULES)
+        rules += list_rules(groups) if setup["has_groups"] else []
+        subjects.append((ranch_id, RanchHistory(by_ranch[ranch_id]), rules))
         view = RanchHistory(by_ranch[ranch_id])
         view.records.update(collars=view.records["view_collars"], herds=view.records["view_herds"])
         subjects.append((f"view of {ranch_id}", view, [*list_rules(status), *VIEW_RULES]))

@@ -7,6 +7,8 @@ from tests.promise_check.checker.plan_model import build_states
 
 # A collar's state is sampled four times a second, and a record is written after the event that it describes.
 TIME_TOLERANCE_S = 1.0
+# A fault delays a request by up to 25 s, and a collar then reads its queue within a round of 33 s.
+MAX_DOWNLINK_DELAY_S = 60
 
 
 class IncompleteHistoryError(Exception):
@@ -21,10 +23,15 @@ def group_records(records, field_name):
 
 
 def group_reports(records):
-    """Return the reports by DevEUI, with the times of their first webhook and first 204, or infinity."""
+    """Return the reports by DevEUI, with the times of their first webhook and first 204, or infinity.
+
+    A report that only got 403 is omitted, so any effect of it violates a rule.
+    """
     webhooks, reports = group_records(records["webhook"], "report_id"), []
     for report in records["report"]:
         posts = webhooks[report["report_id"]]
+        if {each["status"] for each in posts} == {403}:
+            continue
         posted_at = min((each["sent_at"] for each in posts), default=math.inf)
         accepted_at = min((each["time"] for each in posts if each["status"] == 204), default=math.inf)
         reports.append(report | {"posted_at": posted_at, "accepted_at": accepted_at})

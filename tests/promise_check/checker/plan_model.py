@@ -98,6 +98,8 @@ class PlanState:
         del self.members[dev_eui]
         self.pens.pop(dev_eui, None)
 
+    apply_theft = apply_retirement
+
     def apply_registration(self, body):
         self.members |= {collar["dev_eui"]: collar["herd_id"] for collar in body["collars"]}
 

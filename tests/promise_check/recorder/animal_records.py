@@ -49,7 +49,9 @@ class CollarTrader:
             run.start_thread(poll_animals, RanchClient(run, ranch, f"trader reader {index}"))
             for collar_index, animal in enumerate(ranch.animals):
                 client = RanchClient(run, ranch, f"trader collar {index} {collar_index}")
-                run.start_thread(CollarRunner(client, animal, index == 1, "/v1/webhooks/tts").run_collar)
+                run.start_thread(
+                    CollarRunner(client, animal, index == 1, run.deployment.servers[0]).run_collar
+                )
 
     def run_operations(self):
         theft_count = 0

@@ -18,6 +18,7 @@ RANCH_COUNT = 4
 CELL_SIDE = 400
 FIRST_ROW = 4  # The fences of all other ranches are south of this row.
 APPLICATION_TIMEOUT_S = 90
+CRASH_RELEASE_NAME = "Crash"  # The releases with this name have a rule of their own.
 
 
 class StaffClient(RanchClient):
@@ -57,7 +58,9 @@ class AreaReleaser:
             farmer.write_record("area_herd", herd_id=herd_id, dev_eui=animal.dev_eui)
             self.fence_herd(ranch.ranch_id, herd_id)
             client = RanchClient(self.run, ranch, f"area collar {row} {column}")
-            self.run.start_thread(CollarRunner(client, animal, False, "/v1/webhooks/tts").run_collar)
+            self.run.start_thread(
+                CollarRunner(client, animal, False, self.run.deployment.servers[0]).run_collar
+            )
 
     def run_releases(self):
         """The last release is not undone, so the collars of its herds must end without a fence."""
@@ -113,7 +116,9 @@ class AreaReleaser:
     def record_final_state(self):
         for request, _ in self.staff.saved_requests:
             self.staff.send_attempt(request, time.time(), 60)
-        release_ids = [each["id"] for each in self.staff.list_all_items("")]
+        release_ids = [
+            each["id"] for each in self.staff.list_all_items("") if each["name"] != CRASH_RELEASE_NAME
+        ]
         self.record_herds(f"/{self.staff.saved_requests[-1][1]['id']}")
         self.staff.write_record("area_final", release_ids=release_ids)
         for farmer in self.farmers.values():

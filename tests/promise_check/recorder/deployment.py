@@ -11,8 +11,11 @@ from unittest.mock import patch
 from anyio.from_thread import BlockingPortal, start_blocking_portal
 
 from cuesta.cluster.local import ClusterConfig, LocalCluster
+from tests.promise_check.recorder.network_servers import ChirpStackServer, MulticastMock, TtsServer
+from tests.reproductions.support.chirpstack_mock import ChirpStackMock
 from tests.reproductions.support.clusters import Cluster, create_cluster
 from tests.reproductions.support.proxied_nodes import ProxiedNode, TcpProxy, start_proxied_node
+from tests.reproductions.support.responses import send_request
 
 
 @dataclass
@@ -23,6 +26,10 @@ class Deployment:
     proxied_node: ProxiedNode
     network_server_proxy: TcpProxy
     clock_path: Path
+    servers: tuple  # The default network's server, and the second network's
+
+    def get_other_server(self, server):
+        return self.servers[server is self.servers[0]]
 
     def list_api_urls(self):
         """Return the load balancers, and each node as a client on its side of a partition reaches it."""
@@ -54,16 +61,40 @@ def copy_logs(directory, log_directory):
         shutil.copy(path, log_directory)
 
 
+def add_network(cluster, stack):
+    mock = ChirpStackMock()
+    stack.callback(mock.shutdown)
+    proxy = TcpProxy(int(mock.url.rpartition(":")[2]))
+    body = {
+        "dialect": "chirpstack",
+        "url": f"http://127.0.0.1:{proxy.port}",
+        "key": "mock",
+        "region": "EU868",
+    }
+    path = f"/v1/networks/{ChirpStackServer.network_id}?verify=false"
+    status, network, _ = send_request(cluster.url, cluster.admin_token, "PUT", path, body)
+    assert status == 201, f"PUT {path}: status {status}: {network}"
+    return ChirpStackServer(mock, proxy, network["webhook_token"])
+
+
 @contextlib.contextmanager
 def start_deployment(log_directory, faketime_library):
-    with create_cluster() as cluster, start_blocking_portal() as portal, contextlib.ExitStack() as stack:
+    with (
+        create_cluster(MulticastMock) as cluster,
+        start_blocking_portal() as portal,
+        contextlib.ExitStack() as stack,
+    ):
         stack.callback(copy_logs, cluster.directory, log_directory)
-        config = ClusterConfig(cluster.data_directory, environment=cluster.variables, partitionable=True)
+        outage_proxy = TcpProxy(cluster.mock.server_port)
+        environment = cluster.variables | {
+            "CUESTA_NETWORK_SERVER_URL": f"http://127.0.0.1:{outage_proxy.port}"
+        }
+        config = ClusterConfig(cluster.data_directory, environment=environment, partitionable=True)
         local_cluster = stack.enter_context(portal.wrap_async_context_manager(LocalCluster(config)))
         assert cluster.wait_until_started()
         clock_path = cluster.directory / "clock-offset"
         write_clock_offset(clock_path, 0)
-        proxy = TcpProxy(cluster.mock.server_port)
+        proxy = TcpProxy(outage_proxy.port)
         proxied_cluster = SimpleNamespace(
             directory=cluster.directory,
             descriptor=cluster.descriptor,
@@ -72,4 +103,6 @@ def start_deployment(log_directory, faketime_library):
         variables = build_clock_variables(faketime_library, clock_path) if faketime_library else {}
         with patch.dict(os.environ, variables):
             node = stack.enter_context(start_proxied_node(proxied_cluster))
-        yield Deployment(cluster, local_cluster, portal, node, proxy, clock_path)
+        default_server = TtsServer(cluster.mock, outage_proxy, cluster.descriptor["webhook_token"])
+        servers = default_server, add_network(cluster, stack)
+        yield Deployment(cluster, local_cluster, portal, node, proxy, clock_path, servers)

@@ -147,6 +147,9 @@ class Farmer:
         column, row = self.generator.randrange(3), self.generator.randrange(2)
         if self.generator.random() < 0.5:
             return build_paddock(column, row)
+        return self.draw_irregular_fence(column, row)
+
+    def draw_irregular_fence(self, column, row):
         west, south = column * SIDE, row * SIDE
         corners = [(west + index * 10, south - self.generator.randrange(60)) for index in range(30)]
         corners += [(west + SIDE, south + SIDE), (west, south + SIDE), corners[0]]

@@ -4,6 +4,7 @@ import time
 
 from cuesta.cluster.faults import Fault, apply_fault
 from tests.promise_check.recorder.deployment import write_clock_offset
+from tests.promise_check.recorder.probes import crash_before_application, fail_network
 from tests.reproductions.support.responses import send_request
 
 CLOCK_PROPAGATION_S = 3  # libfaketime caches the offset for up to 2 s.
@@ -12,8 +13,10 @@ RELEASE_TIMEOUT_S = 15
 
 def inject_faults(run, fault_kinds):
     generator = run.create_generator("faults")
+    remaining_kinds = []  # No kind is repeated before all have been injected.
     while fault_kinds and not run.is_settling.wait(generator.uniform(3, 9)):
-        kind, duration_s = generator.choice(fault_kinds), generator.choice((2.2, 3, 6, 12, 25))
+        remaining_kinds = remaining_kinds or generator.sample(fault_kinds, len(fault_kinds))
+        kind, duration_s = remaining_kinds.pop(), generator.choice((2.2, 3, 6, 12, 25))
         function, arguments = draw_fault(generator, kind, duration_s)
         run.write_record("fault", None, name=function.__name__, arguments=arguments)
         function(run, *arguments)
@@ -32,6 +35,8 @@ def draw_fault(generator, kind, duration_s):
         "ingress": (fail_ingress, [action, duration_s]),
         "link": (cut_link, [generator.choice(("database", "inbound", "network_server")), duration_s]),
         "release": (kill_nodes_during_release, [duration_s / 100]),
+        "pending_release": (kill_nodes_before_application, [duration_s]),
+        "network": (fail_network, [generator.randrange(2), duration_s]),
         "clock": (step_clock, [generator.choice((-86400, -30, 30, 86400)), duration_s]),
     }[kind]
 
@@ -57,6 +62,20 @@ def kill_nodes_during_release(run, delay_s):
     time.sleep(delay_s)
     for thread in [run.start_thread(fail_service, run, "kill", "backend", index, 2) for index in range(3)]:
         thread.join()
+
+
+def kill_nodes_before_application(run, duration_s):
+    """The fourth node loses its database meanwhile, so no node that has seen the release can apply it."""
+
+    def fail_nodes(unlock_ranch):
+        threads = [run.start_thread(fail_service, run, "kill", "backend", index, 3) for index in range(3)]
+        threads.append(run.start_thread(cut_link, run, "database", max(3, duration_s)))
+        time.sleep(2)
+        unlock_ranch()
+        for thread in threads:
+            thread.join()
+
+    crash_before_application(run, fail_nodes)
 
 
 def fail_ingress(run, action, duration_s):

@@ -5,9 +5,12 @@ import http.client
 import json
 import time
 import urllib.request
+from itertools import islice
 
 from tests.reproductions.support.responses import OPENER
 from tests.support.views import RanchCopy
+
+FINAL_VIEW_DELAY_S = 20
 
 
 def poll_status(client):
@@ -49,11 +52,42 @@ def follow_view(client):
         url, token = client.choose_url(), client.ranch.cluster.admin_token
         copy.herds.clear()
         for read_at, update in receive_updates(url, token, client.ranch.ranch_id, copy.cursor):
+            client.write_record(
+                "view_update", has_cursor=bool(copy.cursor), is_reset=bool(update.get("is_reset"))
+            )
+            receipts = list_receipts(copy)
             copy.apply_update(update)
             client.write_record("view_collars", sent_at=read_at, items=list(copy.collars.values()))
             client.write_record("view_herds", sent_at=read_at, items=list(copy.herds.values()))
+            if list_receipts(copy) != receipts:
+                client.run.start_thread(read_receipts, client)
             if time.time() > deadline or client.run.are_collars_stopped.is_set():
                 break
+    record_final_view(client, copy)
+
+
+def list_receipts(copy):
+    return [(each["confirmed_version"], each["stored_version"]) for each in copy.collars.values()]
+
+
+def read_receipts(client):
+    """Read the collars at once, before one of them repeats a receipt that the view has shown."""
+    sent_at = time.time()
+    status, response, _ = client.send_request("GET", "/collars")
+    if status == 200:
+        client.write_record("receipt_read", sent_at=sent_at, items=response["items"])
+
+
+def record_final_view(client, copy):
+    """Resume once more after the last reports are stored, between two reads of the list."""
+    if client.run.is_finished.wait(FINAL_VIEW_DELAY_S):
+        return
+    url, token = client.ranch.cluster.url, client.ranch.cluster.admin_token
+    lists = [client.list_all_items("/collars")]
+    for _, update in islice(receive_updates(url, token, client.ranch.ranch_id, copy.cursor), 2):
+        copy.apply_update(update)
+    lists.append(client.list_all_items("/collars"))
+    client.write_record("final_view", items=list(copy.collars.values()), lists=lists)
 
 
 def receive_updates(url, token, ranch_id, cursor=""):

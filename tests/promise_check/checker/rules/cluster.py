@@ -26,3 +26,30 @@ def check_refusals(records):
     for attempt in records["attempt"]:
         if attempt["status"] >= 400:
             yield attempt["code"] and (attempt["retry_after"] or attempt["status"] not in (429, 503)), attempt
+
+
+def check_frame_counters(records):
+    """No two group frames use one counter of one session, whichever nodes own the ranch."""
+    payloads = {}
+    for frame in records["group_frame"]:
+        first_payload = payloads.setdefault((frame["session_id"], frame["frame_counter"]), frame["payload"])
+        yield frame["payload"] == first_payload, frame
+
+
+def check_network_isolation(records):
+    """While one network's server is unreachable, the other network delivers a new fence."""
+    for outage in records["network_outage"]:
+        yield outage["is_delivered"], f"outage of {outage['network_id']} at {outage['time']}"
+
+
+def check_outage_placement(records):
+    """While one network's server is unreachable, no ranch changes its node."""
+    for outage in records["network_outage"]:
+        changes = outage["owners_after"].items() - outage["owners_before"].items()
+        yield not changes, f"outage of {outage['network_id']} at {outage['time']}: {changes}"
+
+
+def check_pending_releases(records):
+    """A release that was answered as pending reaches the collar after a crash, without a further request."""
+    for crash in records["release_crash"]:
+        yield crash["was_fenced"] and crash["was_pending"] and crash["is_released"], crash

@@ -13,7 +13,8 @@ def check_stolen_lists(history):
 
 def check_stolen_events(history):
     """A stolen collar raises no events."""
-    events = [event for final in history.records["trader_final"] for event in final["events"]]
+    finals = history.records["trader_final"] + history.records["final"]
+    events = [event for final in finals for event in final["events"]]
     for theft in history.operations["theft"]:
         later_events = [
             each

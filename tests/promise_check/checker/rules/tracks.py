@@ -2,18 +2,22 @@
 
 import math
 
-from tests.promise_check.checker.history import TIME_TOLERANCE_S
+from tests.promise_check.checker.history import TIME_TOLERANCE_S, group_records
 from tests.promise_check.checker.values import convert_position, parse_time
 
 MAX_LOSS_S = 10
+UPLINK_INTERVAL_S = 5
 NODE_TARGETS = ("backend", "machine")
 
 
-def is_point_of_report(point, report):
+def has_time_of_report(point, report):
     """A point's time has whole seconds."""
     is_timely = abs(parse_time(point["time"]) - report["time"]) <= 1 + TIME_TOLERANCE_S
-    is_same_collar = point["dev_eui"] == report["dev_eui"]
-    return is_timely and is_same_collar and convert_position(point["position"]) == report["position"]
+    return is_timely and point["dev_eui"] == report["dev_eui"]
+
+
+def is_point_of_report(point, report):
+    return convert_position(point["position"]) == report["position"] and has_time_of_report(point, report)
 
 
 def check_track_positions(history):
@@ -29,7 +33,7 @@ def check_track_positions(history):
             report = next((each for each in reports if is_point_of_report(point, each)), None)
             if report:
                 reports.remove(report)
-            yield report and report["has_position"], f"collar {read['dev_eui']} at {read['time']}: {point}"
+            yield report and report["position_form"], f"collar {read['dev_eui']} at {read['time']}: {point}"
 
 
 def list_loss_periods(history):
@@ -46,24 +50,62 @@ def list_loss_periods(history):
     return periods
 
 
-def check_track_losses(history):
-    """A track has each report that was the latest at its 204, except in the 10 s before a node was killed."""
+def is_decodable(report, earlier_reports, has_foreign_fence):
+    """Return whether the ranch has accepted what docs/firmware/protocol-3.md needs for the position."""
+    form = report["position_form"]
+    if form == "low_bits":
+        return any(each["position_form"] == "whole" or each["has_area"] for each in earlier_reports)
+    if form == "brief" and not has_foreign_fence:
+        columns = zip(*(each["reported_status"] for each in earlier_reports), strict=True)
+        known_status = [next((each for each in values[::-1] if each is not None), None) for values in columns]
+        return known_status == report["status"]
+    return form == "whole" or not has_foreign_fence
+
+
+def list_expected_positions(history):
+    """Yield (report, whether it is decodable, the track's points) for each position that no fault excuses."""
     loss_periods = list_loss_periods(history)
+    enforcements = group_records(history.records["enforcement"], "dev_eui")
     for dev_eui, reads in history.group_final_reads("track").items():
         points, reports = [point for read in reads for point in read["items"]], history.reports[dev_eui]
         start = max((each["time"] for each in history.list_interruptions(dev_eui, "transfer")), default=0)
         retirements = history.list_interruptions(dev_eui, "retirement", "replacement")
         end = min((each["sent_at"] for each in retirements), default=reads[0]["sent_at"] - MAX_LOSS_S)
+        # A fragment of the former ranch can still be queued at the transfer.
+        foreign_versions = {
+            each["version"] for each in enforcements[dev_eui] if each["time"] < start + UPLINK_INTERVAL_S
+        }
         for index, report in enumerate(reports):
             if (
-                report["has_position"]
+                report["position_form"]
                 and start + TIME_TOLERANCE_S < report["time"] <= report["accepted_at"] < end
                 and all(later["posted_at"] > report["accepted_at"] for later in reports[index + 1 :])
                 and not any(
                     low <= report["accepted_at"] and report["posted_at"] <= high for low, high in loss_periods
                 )
             ):
-                yield any(is_point_of_report(point, report) for point in points), report
+                earlier_reports = [
+                    each
+                    for each in reports[:index]
+                    if start < each["posted_at"] and each["accepted_at"] < report["posted_at"]
+                ]
+                has_foreign_fence = report["active_version"] in foreign_versions
+                yield report, is_decodable(report, earlier_reports, has_foreign_fence), points
+
+
+def check_track_losses(history):
+    """A track has each decodable report that was the latest at its 204, except 10 s before a node's kill."""
+    for report, is_expected, points in list_expected_positions(history):
+        if is_expected:
+            yield any(is_point_of_report(point, report) for point in points), report
+
+
+def check_undecodable_positions(history):
+    """A shortened position without an accepted reference point is omitted or exact, and never guessed."""
+    for report, is_expected, points in list_expected_positions(history):
+        if not is_expected:
+            timely_points = [each for each in points if has_time_of_report(each, report)]
+            yield not timely_points or any(is_point_of_report(each, report) for each in timely_points), report
 
 
 def check_transferred_tracks(history):
