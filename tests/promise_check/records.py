@@ -1,7 +1,8 @@
 """The history file: one JSON object per line.
 
-Each record has `kind`, `ranch_id` and `time`, the Unix time at which it was written. The record of a request
-also has `sent_at`. The last record of a complete history has the kind `end`.
+Each record has `kind`, `ranch_id` and `time`, the Unix time at which it was written or its report was
+built. The record of a request also has `sent_at`.
+The last record of a complete history has the kind `end`.
 """
 
 import json

@@ -172,7 +172,7 @@ def build_network_records():
         "moved webhook": build_record("webhook", 83, report_id=DEV_EUI, network_id="second", status=204),
         "move read": build_record("move_read", 84, is_complete=True),
         "move end": build_record("network_operation", 85, name="move_end"),
-        "foreign webhook": build_record("webhook", 86, report_id="first", network_id="default", status=403),
+        "foreign webhook": build_record("webhook", 86, report_id=DEV_EUI, network_id="default", status=403),
         "outage": build_record("network_outage", 87, network_id="default", is_delivered=True, **owners),
         "release crash": build_record("release_crash", 88, **crash),
     }

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from tests.promise_check.checker.history import group_records, group_reports, list_replaced_collars
+from tests.promise_check.checker.history import group_records, group_reports, select_collars
 
 INTERRUPTIONS = ("retirement", "replacement", "theft", "transfer")
 
@@ -20,9 +20,12 @@ class FleetHistory:
     def list_interruptions(self, dev_eui, *names):
         return [each for each in self.interruptions[dev_eui] if each["name"] in names]
 
-    def list_selected_collars(self, dev_eui):
-        """The animals have no ear tags, so a DevEUI also selects the collars that it has replaced."""
-        return {dev_eui} | list_replaced_collars(self.operations["replacement"], dev_eui)
+    def list_selected_reports(self, dev_eui):
+        """Return the reports of each collar that `dev_eui` selects. Those of a replaced one end with it."""
+        return [
+            [report for report in self.reports[each] if report["time"] <= end_time]
+            for each, end_time in select_collars(self.operations["replacement"], dev_eui).items()
+        ]
 
     def group_final_reads(self, kind):
         """Return each collar's reads after the run, one for each ranch that can have had it."""

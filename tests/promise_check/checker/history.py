@@ -7,8 +7,8 @@ from tests.promise_check.checker.plan_model import build_states
 
 # A collar's state is sampled four times a second, and a record is written after the event that it describes.
 TIME_TOLERANCE_S = 1.0
-# A fault delays a request by up to 25 s, and a collar then reads its queue within a round of 33 s.
-MAX_DOWNLINK_DELAY_S = 60
+# A fault delays a request by up to 25 s, and its recovery or a group's round of 33 s can follow.
+MAX_FAULT_DELAY_S = 60
 
 
 class IncompleteHistoryError(Exception):
@@ -34,17 +34,28 @@ def group_reports(records):
             continue
         posted_at = min((each["sent_at"] for each in posts), default=math.inf)
         accepted_at = min((each["time"] for each in posts if each["status"] == 204), default=math.inf)
-        reports.append(report | {"posted_at": posted_at, "accepted_at": accepted_at})
+        reports.append(report | {"posted_at": posted_at, "accepted_at": accepted_at, "posts": posts})
     return group_records(reports, "dev_eui")
 
 
-def list_replaced_collars(saved_operations, dev_eui):
-    """Return each collar from which a sequence of replacements leads to `dev_eui`."""
-    dev_euis = {dev_eui}
-    for operation in reversed(saved_operations):
-        if operation["name"] == "replacement" and operation["body"]["dev_eui"] in dev_euis:
-            dev_euis.add(operation["target"]["dev_eui"])
-    return dev_euis - {dev_eui}
+def select_collars(saved_operations, dev_eui):
+    """Return `dev_eui` and each collar from which replacements lead to it, with the time of its replacement.
+
+    The animals have no ear tags, so a DevEUI selects those collars too.
+    """
+    end_times = {dev_eui: math.inf}
+    replacements = [each for each in saved_operations if each["name"] == "replacement"]
+    for operation in reversed(replacements):
+        if operation["body"]["dev_eui"] in end_times:
+            end_times.setdefault(operation["target"]["dev_eui"], operation["time"])
+    for operation in replacements:  # A collar can return to the same animal.
+        returned_dev_eui = operation["body"]["dev_eui"]
+        if (
+            operation["target"]["dev_eui"] in end_times
+            and end_times.get(returned_dev_eui, math.inf) < operation["time"]
+        ):
+            end_times[returned_dev_eui] = math.inf
+    return end_times
 
 
 class RanchHistory:

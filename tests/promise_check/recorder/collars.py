@@ -9,6 +9,7 @@ from cuesta.protocol.v3 import report_codec
 from cuesta.protocol.v3.report import PARTIAL_POSITION_FORMATS, Format
 from tests.reproductions.support.responses import send_request
 from tests.reproductions.support.shapes import SOUTH, WEST
+from tests.reproductions.support.times import parse_time
 
 OUTSIDE_POSITION = (-900, -900)
 MAX_WEBHOOK_RETRY_COUNT = 8
@@ -142,6 +143,7 @@ class CollarRunner:
         self.sent_uplinks.append((server, uplink, report_id))
         self.client.write_record(
             "report",
+            time=parse_time(uplink["received_at"]),
             report_id=report_id,
             dev_eui=self.animal.dev_eui,
             frame_counter=self.animal.frame_counter,

@@ -1,6 +1,6 @@
 """Rules for a ranch with signed groups. Each of its edits is immediate, and has a fence of its own."""
 
-from tests.promise_check.checker.history import MAX_DOWNLINK_DELAY_S, group_records
+from tests.promise_check.checker.history import MAX_FAULT_DELAY_S, group_records
 from tests.promise_check.checker.values import convert_geometry
 
 
@@ -67,5 +67,5 @@ def check_stolen_members(history):
     for theft in history.saved_operations:
         if theft["name"] == "theft":
             records = memberships[theft["target"]["dev_eui"]]
-            later_records = [each for each in records if each["time"] > theft["time"] + MAX_DOWNLINK_DELAY_S]
+            later_records = [each for each in records if each["time"] > theft["time"] + MAX_FAULT_DELAY_S]
             yield not any(each["group_id"] for each in later_records + records[-1:]), records

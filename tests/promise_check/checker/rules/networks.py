@@ -1,8 +1,9 @@
 """Rules for the networks of one ranch."""
 
 import math
+from collections import defaultdict
 
-from tests.promise_check.checker.history import MAX_DOWNLINK_DELAY_S, group_records
+from tests.promise_check.checker.history import MAX_FAULT_DELAY_S
 
 
 def list_network_periods(history):
@@ -28,7 +29,9 @@ def list_memberships(history):
 def check_foreign_webhooks(history):
     """A network's token reports only for its own ranches, and for none that has finished its move away."""
     for webhook, memberships in list_memberships(history):
-        if not any(memberships):
+        # A retired collar can be an unknown device, which gets 204. `check_downlink_networks` covers it.
+        is_known = history.is_in_service(get_dev_eui(webhook), webhook["sent_at"], webhook["time"])
+        if is_known and not any(memberships):
             yield webhook["status"] != 204, webhook
 
 
@@ -39,31 +42,34 @@ def check_own_webhooks(history):
             yield webhook["status"] not in (401, 403), webhook
 
 
-def list_posts(history, dev_eui, network_id):
-    """Return the collar's webhooks through that network, except the refused ones."""
-    return [
-        each
-        for each in history.records["webhook"]
-        if each["report_id"].startswith(dev_eui)
-        and each["network_id"] == network_id
-        and each["status"] != 403
-    ]
+def get_dev_eui(webhook):
+    return webhook["report_id"].partition("/")[0]
+
+
+def group_posts(history):
+    """Return the webhooks that the ranch can have accepted, by (DevEUI, network id)."""
+    posts = defaultdict(list)
+    for webhook, memberships in list_memberships(history):
+        if any(memberships) and webhook["status"] != 403:
+            posts[get_dev_eui(webhook), webhook["network_id"]].append(webhook)
+    return posts
 
 
 def check_downlink_networks(history):
-    """A collar is answered only through a network that has just reported an uplink of it."""
-    for dev_eui, reads in group_records(history.records["other_queue"], "dev_eui").items():
-        for read in reads:
-            is_met = not read["has_downlink"] or any(
-                read["time"] - MAX_DOWNLINK_DELAY_S <= each["sent_at"] <= read["time"]
-                for each in list_posts(history, dev_eui, read["network_id"])
-            )
-            yield is_met, read
+    """A collar is answered only through a network of its ranch that has just reported an uplink of it."""
+    posts = group_posts(history)
+    for read in history.records["other_queue"]:
+        is_met = not read["has_downlink"] or any(
+            read["time"] - MAX_FAULT_DELAY_S <= each["sent_at"] <= read["time"]
+            for each in posts[read["dev_eui"], read["network_id"]]
+        )
+        yield is_met, read
 
 
 def check_move_completion(history):
     """`finish-move` refuses until every collar has reported through the new network."""
     moves = [each for each in history.records["network_operation"] if each["name"] == "move"]
+    posts = group_posts(history)
     for read in (each for each in history.records["move_read"] if each["is_complete"]):
         move = next(each for each in reversed(moves) if each["time"] <= read["sent_at"])
         for dev_eui in history.setup["members"]:
@@ -71,7 +77,7 @@ def check_move_completion(history):
                 has_moved = any(
                     each["sent_at"] <= read["time"]
                     and (each["time"] >= move["sent_at"] or not each["status"])
-                    for each in list_posts(history, dev_eui, move["body"]["network_id"])
-                    if each["sent_at"] >= move["sent_at"] - MAX_DOWNLINK_DELAY_S
+                    for each in posts[dev_eui, move["body"]["network_id"]]
+                    if each["sent_at"] >= move["sent_at"] - MAX_FAULT_DELAY_S
                 )
                 yield has_moved, f"collar {dev_eui} at {read['time']}"

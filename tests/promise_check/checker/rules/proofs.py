@@ -3,7 +3,7 @@
 The animals have no ear tags, so a proof also has the earlier collars of each animal that wore its collar.
 """
 
-from tests.promise_check.checker.history import TIME_TOLERANCE_S, list_replaced_collars
+from tests.promise_check.checker.history import TIME_TOLERANCE_S, select_collars
 from tests.promise_check.checker.values import parse_time
 
 
@@ -36,7 +36,7 @@ def check_proof_collars(history):
     """PRF2: another collar in a proof is one that its collar has replaced, with receipts that it has sent."""
     for proof in history.records["proof"]:
         dev_eui = proof["dev_eui"]
-        allowed = {dev_eui} | list_replaced_collars(history.saved_operations, dev_eui)
+        allowed = set(select_collars(history.saved_operations, dev_eui))
         assignments = list_all_assignments(proof)
         listed = {entry["dev_eui"] for entry in assignments + proof["statement"]["incidents"]}
         stated = {

@@ -2,7 +2,7 @@
 
 from itertools import pairwise
 
-from tests.promise_check.checker.history import TIME_TOLERANCE_S
+from tests.promise_check.checker.history import MAX_FAULT_DELAY_S, TIME_TOLERANCE_S
 from tests.promise_check.checker.values import convert_position, parse_time
 
 VERSION_FIELDS = ("desired_version", "due_version", "confirmed_version", "stored_version")
@@ -79,8 +79,12 @@ def check_desired_versions(history):
 
 def is_time_of_report(time, report):
     """A webhook whose timestamp is over 5 s old has the time of its arrival (docs/reference/time.md)."""
-    late_from = max(report["time"] + MAX_TIMESTAMP_AGE_S - TIME_TOLERANCE_S, report["posted_at"])
-    return abs(report["time"] - time) <= TIME_TOLERANCE_S or late_from <= time <= report["accepted_at"]
+    is_late = report["time"] + MAX_TIMESTAMP_AGE_S - TIME_TOLERANCE_S <= time <= report["accepted_at"]
+    is_arrival = any(
+        post["sent_at"] <= time <= post["time"] + (0 if post["status"] == 204 else MAX_FAULT_DELAY_S)
+        for post in report["posts"]
+    )
+    return abs(report["time"] - time) <= TIME_TOLERANCE_S or (is_late and is_arrival)
 
 
 def check_shown_positions(history):

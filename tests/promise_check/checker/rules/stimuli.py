@@ -29,8 +29,8 @@ def check_stimulus_totals(history):
             )
 
 
-def list_counting_reports(history, dev_eui):
-    return [report for report in history.reports[dev_eui] if report["has_stimuli"]]
+def filter_counting_reports(reports):
+    return [report for report in reports if report["has_stimuli"]]
 
 
 def add_counts(counts):
@@ -44,14 +44,14 @@ def check_final_stimuli(history):
         # A crash can lose counts, so only those that were sent after the last fault are required.
         accepted_counts = [
             report["stimuli"]
-            for report in list_counting_reports(history, dev_eui)
+            for report in filter_counting_reports(history.reports[dev_eui])
             if last_fault_time < report["posted_at"] <= report["accepted_at"] < reads[0]["sent_at"]
         ]
         minimum = add_counts([] if history.interruptions[dev_eui] else accepted_counts[-1:])
         maximum = add_counts(
             report["stimuli"]
-            for each in history.list_selected_collars(dev_eui)
-            for report in list_counting_reports(history, each)[-1:]
+            for reports in history.list_selected_reports(dev_eui)
+            for report in filter_counting_reports(reports)[-1:]
         )
         totals = add_counts(map(get_counts, reads))
         is_met = all(low <= total <= high for low, total, high in zip(minimum, totals, maximum, strict=True))
@@ -63,8 +63,8 @@ def check_unreported_stimuli(history):
     for read in history.records["stimuli"]:
         has_reported = any(
             report["posted_at"] <= read["time"]
-            for dev_eui in history.list_selected_collars(read["dev_eui"])
-            for report in list_counting_reports(history, dev_eui)
+            for reports in history.list_selected_reports(read["dev_eui"])
+            for report in filter_counting_reports(reports)
         )
         if read["total"] and not has_reported:
             is_met = all(

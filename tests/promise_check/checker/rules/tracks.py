@@ -25,8 +25,8 @@ def check_track_positions(history):
     for read in history.records["track"]:
         reports = [
             report
-            for dev_eui in history.list_selected_collars(read["dev_eui"])
-            for report in history.reports[dev_eui]
+            for collar_reports in history.list_selected_reports(read["dev_eui"])
+            for report in collar_reports
             if report["posted_at"] <= read["time"]
         ]
         for point in read["items"]:
