@@ -139,6 +139,7 @@ async def test_the_command_line_saves_changes_and_uses_a_network(run_command, se
     access = f"--url {server.url} --token {ADMIN_TOKEN} --ranch {ranch.id}"
     network_id = uuid.uuid4().hex
     options = f"--dialect {body['dialect']} --server-url {body['url']} --region AS923-1"
+    assert "a new one needs --dialect" in await run_command(f"networks save {network_id} {access}", 2)
     assert "key" in await run_command(f"networks save {network_id} {options} --key wrong {access}", 2)
     assert "webhook token" in await run_command(
         f"networks save {network_id} {options} --key {API_KEY} {access}"

@@ -136,7 +136,7 @@ class EditPreview(ResponseModel):
     geometry: Geometry | None = Field(description="Exactly what collars enforce; null for no fence.")
     handover: bool | None = Field(default=None, description="As requested.")
     previous_geometry: Geometry | None = Field(
-        default=None, description="The fence that protocol 2 collars keep open; null without a handover."
+        default=None, description="The fence that a handover keeps open; null without a handover."
     )
     area_ha: float | None
     activate_at: datetime | None

@@ -69,6 +69,11 @@ async def save_network(
     except ApiError as error:
         if error.problem.status != HTTPStatus.NOT_FOUND:
             raise
+        if not (dialect and server_url and region and key):
+            raise CommandError(
+                f"network {network_id!r} does not exist; "
+                "a new one needs --dialect, --server-url, --region, and --key or CUESTA_NETWORK_KEY"
+            ) from error
     options = {"dialect": dialect, "url": server_url, "key": key, "region": region}
     values |= {name: value for name, value in options.items() if value is not None}
     values |= {name: _parse_value(name, text) for name, text in _split_pairs("--set", settings).items()}

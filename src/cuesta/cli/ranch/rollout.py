@@ -60,7 +60,7 @@ async def print_summary(ranch: RanchClient, edit: EditPreview) -> None:
         activation = f" from {format_value(edit.activate_at, await get_display_time_zone(ranch))}"
     print(f"{subject}: {fence} for {format_count(edit.collar_count, 'collar')}{activation}.", flush=True)
     if edit.previous_geometry is not None:
-        print("Protocol 2 collars keep the previous fence open until their animal has entered.", flush=True)
+        print("Collars with handovers keep the previous fence open until the animal has entered.", flush=True)
     if edit.changes is not None and not isinstance(edit, Edit):
         await print_changes(ranch, edit.changes, is_dry_run=not isinstance(edit, SavedEdit))
 

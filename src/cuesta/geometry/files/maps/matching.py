@@ -44,7 +44,7 @@ def match_items(items: Sequence[MapItem], saved: Sequence[SavedFeature]) -> None
             matcher.assign_feature(item, candidates.pop())
     for item, candidates in matcher.iterate_candidates(_compute_shape_key):
         matcher.assign_feature(item, candidates.pop())
-    matcher.assign_overlapping_namesakes()
+    matcher.assign_overlapping_same_name_features()
 
     allocator = NameAllocator(feature.name for feature in saved)
     for item in items:
@@ -76,7 +76,7 @@ class _Matcher:
             if groups and item.id is None and (candidates := groups.get(compute_key(item))):
                 yield item, candidates
 
-    def assign_overlapping_namesakes(self) -> None:
+    def assign_overlapping_same_name_features(self) -> None:
         """Match repeated names by position: the bounding boxes share over half of their union."""
         features = list(self._unmatched.values())
         base_names = np.array([get_base_name(feature.name) for feature in features], object)

@@ -55,9 +55,7 @@ function createInventoryView({ api, buildLink, startPoller }, listPath, locateCo
 
   function selectFilter(event) {
     filter = event.target.value;
-    listPoller.data = null;
-    listPoller.refresh();
-    update();
+    listPoller.reset();
   }
 
   function renderCollars({ items, next_cursor: nextCursor }) {

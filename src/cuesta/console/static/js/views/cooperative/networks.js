@@ -24,7 +24,7 @@ import { createIcon } from "../../symbols.js";
 import { DIALECT_LABELS, promptForNetwork, showWebhookToken } from "./network-form.js";
 
 const DEFAULT_NETWORK_ID = "default";
-const POLL_INTERVAL_MS = 15_000; // Each poll sends the network server a request.
+const POLL_INTERVAL_MS = 15_000; // Each poll of a network's health sends the network server a request.
 const HEALTH_NOTICES = {
   ok: ["good", translate("The server answers")],
   wrong_url: ["bad", translate("No such server answers at this address.")],
@@ -36,7 +36,7 @@ const formatRanchCount = (count) => translate("{count} ranch|{count} ranches", {
 
 export function createNetworksView(context) {
   const { api, session, buildLink } = context;
-  const poller = context.startPoller(() => api.get(["networks"]));
+  const poller = context.startPoller(() => api.get(["networks"]), POLL_INTERVAL_MS);
   const element = createStack();
   const addButton = createButton(translate("Add a network"), () => promptForNetwork(api, null, poller), "primary");
 

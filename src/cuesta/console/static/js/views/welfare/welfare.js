@@ -101,11 +101,7 @@ function createRecordView(context, { header, subjectSelect, getSubject, includes
     POLL_INTERVAL_MS,
   );
   const content = createStack();
-  controls.addEventListener("change", () => {
-    poller.data = null; // The former figures must not stand under the new selection.
-    poller.refresh();
-    update();
-  });
+  controls.addEventListener("change", () => poller.reset());
 
   function buildQuery() {
     const { ranch } = store.state;
