@@ -24,8 +24,6 @@ REQUIRED_FENCE_COUNTS = {
     "return": 2,
 }
 
-DEFAULT_NODE_COUNT = 3
-MAX_NODE_COUNT = 16
 MIN_FAST_WARMUP_S = 600  # The first set-ups follow the first reports by 330 s.
 
 # Every float has an upper bound, which also refuses TOML's inf and nan.
@@ -265,13 +263,10 @@ class NetworkMoveSettings(_Table, frozen=True):
 
 
 class BackendSettings(_Table, frozen=True):
-    node_count: Annotated[int, Meta(ge=1, le=MAX_NODE_COUNT)] | None = None  # None lets the run select it.
+    node_count: Annotated[int, Meta(ge=1, le=16)] = 3
     database_node_count: Literal[1, 3] = 1
     ranch_queue_limit: Annotated[int, Meta(ge=1)] | None = None
     configure_downlink_limit: bool = True
-
-    def get_node_count(self) -> int:
-        return self.node_count or DEFAULT_NODE_COUNT
 
 
 class EditWave(_Table, frozen=True):
@@ -414,8 +409,8 @@ class Scenario(_Table, frozen=True):
         if fault.network and fault.network not in self.list_network_ids():
             raise ValueError(f"faults[{index}]: the scenario has no network {fault.network!r}")
         target_count = {
-            "backend": self.backend.get_node_count(),
-            "machine": self.backend.get_node_count(),
+            "backend": self.backend.node_count,
+            "machine": self.backend.node_count,
             "database_primary": 1,
             "database_replica": self.backend.database_node_count - 1,
             "network_server": 1,

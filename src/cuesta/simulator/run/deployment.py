@@ -64,14 +64,14 @@ def configure_cluster(
     }
     config = ClusterConfig(
         data_directory,
-        scenario.backend.get_node_count(),
+        scenario.backend.node_count,
         scenario.backend.database_node_count,
         environment={f"CUESTA_{name.upper()}": str(value) for name, value in settings.items()},
         partitionable=any(fault.action == "partition" for fault in scenario.faults),
         # A replicated cluster is encrypted, as in production.
         is_encrypted=scenario.backend.database_node_count == REPLICATED_NODE_COUNT,
         ingress_worker_count=max(
-            _MIN_INGRESS_WORKER_COUNT, scenario.backend.get_node_count() // _NODES_PER_INGRESS_WORKER
+            _MIN_INGRESS_WORKER_COUNT, scenario.backend.node_count // _NODES_PER_INGRESS_WORKER
         ),
     )
     if node_clock:

@@ -75,7 +75,7 @@ class Probes:
             if (owner := (await client.select_ranch(ranch.ranch_id).get_ranch()).owner)
         }
         for number in self._candidate_numbers:
-            if len(owners) == self._scenario.backend.get_node_count():
+            if len(owners) == self._scenario.backend.node_count:
                 return
             ranch_id = f"probe-{number}"
             ranch = client.select_ranch(ranch_id)

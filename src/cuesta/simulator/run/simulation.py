@@ -12,8 +12,6 @@ from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from cuesta.checker.history import write_history
 from cuesta.checker.promises import Verdict
 from cuesta.cluster.local import LocalCluster
@@ -34,7 +32,7 @@ from cuesta.simulator.run.shares import count_assignments, count_collars, divide
 from cuesta.simulator.run.timeline import Timeline
 from cuesta.simulator.run.worker import FAST_WARMUP_END_S, Worker, WorkerPlan, WorkerResult
 from cuesta.simulator.run.worker_process import WorkerPool, start_worker_pool
-from cuesta.simulator.scenario import DEFAULT_NODE_COUNT, MAX_NODE_COUNT, Scenario
+from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.edit_plan import plan_edits
 from cuesta.simulator.world.layout import build_layout
 from cuesta.simulator.world.results import CellResult
@@ -45,8 +43,6 @@ _MAX_SETUP_S_PER_COLLAR = 1e-4
 # more.
 _CONCURRENT_CELLS_PER_NODE = 16
 _MAX_LEAD_S = 600.0  # Small cells that ran further ahead would only delay the largest, which ends the run.
-_WORKERS_PER_NODE = 2
-_MIN_COLLARS_PER_NODE = 5000
 _MAX_RANCH_URL_COUNT = 2000  # Linux limits a variable to 128 KiB, so a larger fleet uses stored networks.
 
 
@@ -63,14 +59,12 @@ async def run_simulation(
 class _Simulation:
     def __init__(self, scenario: Scenario, options: RunOptions, observer: RunObserver) -> None:
         self._started_at = time.monotonic()
-        self._requested_scenario = scenario
+        self._scenario = scenario
         self._options = options
         self._observer = observer
         self._layouts = build_layout(scenario)
         self._edits = plan_edits(scenario, self._layouts)
         self._worker_count = options.worker_count or len(os.sched_getaffinity(0)) // 2
-        self._node_count = scenario.backend.node_count or self._select_node_count(scenario)
-        self._scenario = replace(scenario, backend=replace(scenario.backend, node_count=self._node_count))
         self._probes = Probes(self._scenario)
         self._queue_api_key = options.real_server.key if options.real_server else secrets.token_hex(16)
 
@@ -119,7 +113,7 @@ class _Simulation:
     ) -> Report:
         options = self._options
         settings = {**options.policy, "clock": "accelerated" if options.is_accelerated else "real-time"}
-        report = summarize_run(self._requested_scenario, cells, verdicts, settings, self._started_at, faults)
+        report = summarize_run(self._scenario, cells, verdicts, settings, self._started_at, faults)
         write_report(report, directory)
         return report
 
@@ -174,15 +168,6 @@ class _Simulation:
             # Replacement collars add assignments.
             self._observer.show_progress(time_s, confirmed_count, max(confirmed_count, assignment_count))
 
-    def _select_node_count(self, scenario: Scenario) -> int:
-        """An accelerated fleet sends many times its real load. Only a fault depends on the node count."""
-        if scenario.faults or not self._options.is_accelerated:
-            return DEFAULT_NODE_COUNT
-        useful_count = count_collars(self._layouts) // _MIN_COLLARS_PER_NODE
-        return max(
-            DEFAULT_NODE_COUNT, min(useful_count, self._worker_count // _WORKERS_PER_NODE, MAX_NODE_COUNT)
-        )
-
     def _plan_workers(self, scratch_directory: Path, node_clock: SharedClock | None) -> list[WorkerPlan]:
         scenario = self._scenario
         core_count = len(os.sched_getaffinity(0))
@@ -197,7 +182,7 @@ class _Simulation:
                 scratch_directory / f"history-{index}.jsonl.gz",
                 self._queue_api_key,
                 concurrent_cell_count=math.ceil(
-                    _CONCURRENT_CELLS_PER_NODE * min(core_count, self._node_count) / worker_count
+                    _CONCURRENT_CELLS_PER_NODE * min(core_count, scenario.backend.node_count) / worker_count
                 ),
                 status_interval_s=worker_count / STATUS_READS_PER_SECOND,
                 replays_webhooks=self._options.replays_webhooks,
