@@ -4,16 +4,16 @@ A member listens whether or not its uplink was heard, so an unheard one counts w
 """
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from functools import cache
 from itertools import islice
-from math import comb
 
 from msgspec import Struct
 
 from cuesta.delivery_states import WaitingReason
-from cuesta.protocol.v3.bursts import ROUNDS_PER_CYCLE
+from cuesta.protocol.v3.bursts import ROUND_MS, ROUNDS_PER_CYCLE
 from cuesta.reconciler.groups.late_setups import awaits_late_setups
+from cuesta.reconciler.groups.member_belief import MemberBelief, ReportLoss
 from cuesta.reconciler.groups.member_transfer import MAX_MISS_COUNT, MemberTransfer
 from cuesta.reconciler.groups.messages import (
     GroupMessages,
@@ -24,11 +24,17 @@ from cuesta.reconciler.groups.messages import (
 from cuesta.reconciler.groups.roster import CYCLE_S, GroupState, Member, Roster
 from cuesta.reconciler.transfers.delivery import Delivery
 
-# Each burst in which a member was not heard multiplies the probability that it listens by this factor.
+# Each burst in which a member was not heard multiplies the probability that it is in reach by this factor.
 UNHEARD_WEIGHT = 0.7
 COMPACT_UNHEARD_WEIGHT = 0.95  # Most reports of a compact group's transfer collide.
+# These exceed the mean losses, because one member's reports tend to be lost together.
+REPORT_LOSS = ReportLoss(progress=0.3, other=0.3)
+COMPACT_REPORT_LOSS = ReportLoss(progress=0.95, other=0.8)
+MIN_NEED_PROBABILITY = 0.01
+MIN_PROMPT_PROBABILITY = 0.3  # This applies between idle rounds, where a later round may suit more members.
 ATTACKED_WEIGHT = 0.15  # The probability that a frame reaches a member beside forged ones.
 UNICAST_LOSS = 0.15  # The probability that a member whose uplink got an answer still opens the group windows.
+REPEATED_UNICAST_LOSS = 0.6  # The same after a miss, because loss comes in bursts
 MISS_WEIGHT = 0.85  # Each miss beyond MAX_MISS_COUNT multiplies the value of a frame by this factor.
 MAX_PROMPT_COUNT = 2  # This applies to each cycle.
 PROMPTED_ACKNOWLEDGEMENT_COUNT = 4  # Only the members whose receipts were lost send these.
@@ -45,8 +51,13 @@ class Need(Struct, gc=False):
     transfer: MemberTransfer
     message: OutgoingMessage
     probability: float
-    is_idle: bool  # Without a frame now, the member does not listen again until the next cycle.
-    needs_data: bool = True  # Otherwise it has probably finished, and its receipt was lost.
+    delay_s: float  # Without the frame, the member waits this much longer.
+    needs_data: bool = True  # Otherwise it has finished, and its receipts were lost.
+    arrival: float = 0.0  # The probability that one of the round's frames has met the need
+
+    @property
+    def stake_s(self) -> float:
+        return self.probability * (1 - self.arrival) * self.delay_s
 
 
 class GroupDemand:
@@ -59,6 +70,7 @@ class GroupDemand:
         self._unheard_weight = COMPACT_UNHEARD_WEIGHT if self._is_compact else UNHEARD_WEIGHT
         self._messages = GroupMessages(state, roster, deliveries)
         self._transfers: dict[str, MemberTransfer] = {}  # The key is the DevEUI.
+        self._needs: list[Need] = []  # Those of the latest round
 
     def find_transfer(self, member: Member, now: float) -> MemberTransfer | None:
         """Return None unless group frames can carry the member's delivery."""
@@ -105,17 +117,20 @@ class GroupDemand:
 
     def list_needs(self, round_index: int, now: float) -> list[Need]:
         """Call once, after the burst of `round_index`."""
+        self._end_round()
         listeners = [
             (transfer, probability)
             for transfer in self.list_transfers(now)
             if not transfer.has_failed and (probability := self._predict_listening(transfer, round_index))
         ]
         self._select_messages([transfer for transfer, _ in listeners], round_index)
-        return [
-            self._build_need(transfer, transfer.message, probability, round_index)
+        self._needs = [
+            need
             for transfer, probability in listeners
             if transfer.message
+            for need in self._build_needs(transfer, transfer.message, probability, round_index)
         ]
+        return self._needs
 
     def filter_needs(self, needs: list[Need], now: float) -> list[Need]:
         """Omit the needs whose delivery or message an edit has superseded since the burst."""
@@ -126,47 +141,59 @@ class GroupDemand:
             if self.find_transfer(need.transfer.member, now) is need.transfer and is_current(need.message)
         ]
 
-    def _build_need(
+    def _end_round(self) -> None:
+        arrivals = {(need.transfer.member.dev_eui, need.needs_data): need.arrival for need in self._needs}
+        for dev_eui, transfer in self._transfers.items():
+            if transfer.belief and transfer.message:
+                transfer.belief.end_round(
+                    arrivals.get((dev_eui, True), 0.0),
+                    arrivals.get((dev_eui, False), 0.0),
+                    transfer.message.acknowledgement_count,
+                    PROMPTED_ACKNOWLEDGEMENT_COUNT,
+                )
+
+    def _build_needs(
         self, transfer: MemberTransfer, message: OutgoingMessage, probability: float, round_index: int
-    ) -> Need:
+    ) -> Iterator[Need]:
         probability *= MISS_WEIGHT ** max(transfer.miss_count - MAX_MISS_COUNT, 0)
         if self._state.is_attacked(transfer.collar.uplink_at):
             probability *= ATTACKED_WEIGHT
-        if self.count_missing_fragments(transfer) > 0:
-            return Need(transfer, message, probability, not (transfer.is_polling or transfer.sent_rounds))
-        # The member was sent every fragment, and has not been heard since.
-        required_count = message.divided.fragment_count - transfer.held_count
-        finished_round = sorted(transfer.sent_rounds)[required_count - 1]
-        if self._is_prompt_due(transfer, finished_round + message.acknowledgement_count, round_index):
-            return Need(transfer, message, probability, is_idle=True, needs_data=False)
-        sent_count = len(transfer.sent_rounds)
-        unfinished_probability = sum(
-            comb(sent_count, count) * (1 - TYPICAL_LOSS) ** count * TYPICAL_LOSS ** (sent_count - count)
-            for count in range(required_count)
-        )
-        return Need(transfer, message, probability * unfinished_probability, is_idle=False)
+        is_idle_round = round_index % ROUNDS_PER_CYCLE == 0
+        if belief := transfer.belief:
+            belief.record_unheard_burst(
+                is_idle_round, COMPACT_REPORT_LOSS if self._is_compact else REPORT_LOSS
+            )
+        else:
+            missing_count = message.divided.fragment_count - transfer.held_count
+            belief = transfer.belief = MemberBelief(missing_count, transfer.is_polling)
+        if (unfinished := belief.unfinished_probability) >= MIN_NEED_PROBABILITY:
+            idle_share = belief.idle_probability / unfinished
+            delay_s = idle_share * CYCLE_S + (1 - idle_share) * ROUND_MS / 1000
+            yield Need(transfer, message, probability * unfinished, delay_s)
+        if self._is_prompt_due(transfer, belief.last_receipt_probability, is_idle_round):
+            yield Need(
+                transfer, message, probability * belief.last_receipt_probability, CYCLE_S, needs_data=False
+            )
 
-    def _is_prompt_due(self, transfer: MemberTransfer, receipt_round: int, round_index: int) -> bool:
-        """Return whether the round has the member's last report before an idle interval.
-
-        `receipt_round` has the last receipt that needs no prompt. A compact group gets no prompt then,
-        because other groups' transfers still fill the channels and the gateways.
-        """
-        prompted_rounds = transfer.prompted_rounds
-        if len(prompted_rounds) >= MAX_PROMPT_COUNT:
-            return False
-        last_round = (
-            max(prompted_rounds) + PROMPTED_ACKNOWLEDGEMENT_COUNT if prompted_rounds else receipt_round
+    def _is_prompt_due(
+        self, transfer: MemberTransfer, last_receipt_probability: float, is_idle_round: bool
+    ) -> bool:
+        """A compact group's first prompt awaits an idle round. Until then, transfers fill the channels."""
+        if is_idle_round:
+            return last_receipt_probability >= MIN_NEED_PROBABILITY
+        prompt_count = len(transfer.prompted_rounds)
+        return (
+            last_receipt_probability >= MIN_PROMPT_PROBABILITY
+            and self._is_compact <= prompt_count < MAX_PROMPT_COUNT
         )
-        if round_index == last_round:
-            return bool(prompted_rounds) or not self._is_compact
-        return round_index > last_round and round_index % ROUNDS_PER_CYCLE == 0
 
     def _predict_listening(self, transfer: MemberTransfer, round_index: int) -> float:
         """Return the probability that the member opens the round's windows, and count an unheard burst."""
         heard_before_ms = round(1000 * (transfer.collar.uplink_at + _TIMESTAMP_TOLERANCE_S))
         if self._state.group.schedule.find_next_round(heard_before_ms) > round_index:
-            return UNICAST_LOSS if transfer.delivery.waiting_reason is WaitingReason.DOWNLINK_QUEUED else 1.0
+            if transfer.delivery.waiting_reason is not WaitingReason.DOWNLINK_QUEUED:
+                return 1.0
+            return REPEATED_UNICAST_LOSS if transfer.miss_count else UNICAST_LOSS
         has_recent_frame = round_index - 1 in transfer.sent_rounds
         if round_index % ROUNDS_PER_CYCLE == 0:
             if not has_recent_frame:

@@ -175,11 +175,12 @@ class Formation:
                 not in self._roster.members  # Its newest group is the last one formed.
                 and not (collar.status and collar.status.group_label == record.group.label)
             ]
-            if candidates and (
-                added := self._links.build_coverage(members, now, record.group).select_best_covered(
-                    candidates
-                )[:free_count]
-            ):
+            if candidates:
+                coverage = self._links.build_coverage(members, now, record.group)
+                candidates = coverage.select_best_covered(candidates)
+            if schedule.is_compact and len(candidates) < free_count:
+                candidates += self._list_hidden(ungrouped[:_MAX_BATCH_COLLAR_COUNT])
+            if added := candidates[:free_count]:
                 dev_euis = tuple(collar.record.dev_eui for collar in added)
                 ungrouped[:] = [collar for collar in ungrouped if collar.record.dev_eui not in dev_euis]
                 key_digests = record.key_digests + _compute_key_digests(added)
@@ -187,6 +188,22 @@ class Formation:
                     replace(record, dev_euis=record.dev_euis + dev_euis, key_digests=key_digests)
                 )
         return extended_records
+
+    def _list_hidden(self, ungrouped: list[CollarState]) -> list[CollarState]:
+        """List the collars that were never heard, unless their herd has firmware without groups.
+
+        Full channels can lose all but one report in two hours, so a set-up must be ready for the first.
+        """
+        if any(
+            not (each.may_announce_capabilities or each.capabilities.has_signed_groups) for each in ungrouped
+        ):
+            return []
+        return [
+            collar
+            for collar in ungrouped
+            if not (collar.last_seen_at or collar.record.dev_eui in self._roster.members)
+            and self.is_on_network(collar)
+        ]
 
     def _form_groups(
         self,

@@ -5,15 +5,15 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PollHint
-from cuesta.protocol.v3.bursts import ROUND_MS
 from cuesta.protocol.v3.group_frames import FRAGMENT_INDEX_COUNT, build_prompt_payload
 from cuesta.reconciler.groups.coverage import Coverage
 from cuesta.reconciler.groups.demand import PROMPTED_ACKNOWLEDGEMENT_COUNT, TYPICAL_LOSS, Need
 from cuesta.reconciler.groups.messages import OutgoingMessage
-from cuesta.reconciler.groups.roster import CYCLE_S
 
 # The share of frames that are lost on a link that has just lost one. Loss comes in bursts.
 REPEATED_LOSS = 0.4
+# The same for a member that has missed a frame, and a gateway that has heard only its peers
+INFERRED_LINK_LOSS = 0.7
 _PROMPT_HINT = PollHint(acknowledgement_count=PROMPTED_ACKNOWLEDGEMENT_COUNT)
 
 
@@ -32,11 +32,14 @@ def choose_frame(needs: Sequence[Need], round_index: int) -> FrameChoice | None:
         for message, sharing in by_message.items()
         for choice in _iterate_choices(message, sharing, round_index)
     )
-    return max(choices, key=lambda choice: sum(map(_get_stake_s, choice.needs)), default=None)
+    return max(choices, key=lambda choice: sum(need.stake_s for need in choice.needs), default=None)
 
 
 def predict_arrival(coverage: Coverage, need: Need, gateway_id: str) -> float:
-    loss = REPEATED_LOSS if gateway_id in need.transfer.tried_gateway_ids else TYPICAL_LOSS
+    transfer = need.transfer
+    loss = REPEATED_LOSS if gateway_id in transfer.tried_gateway_ids else TYPICAL_LOSS
+    if transfer.miss_count and all(each.gateway_id != gateway_id for each in transfer.collar.receptions):
+        loss = INFERRED_LINK_LOSS
     return (
         (1 - loss)
         * coverage.accuracies[gateway_id]
@@ -46,7 +49,7 @@ def predict_arrival(coverage: Coverage, need: Need, gateway_id: str) -> float:
 
 def predict_gain_s(coverage: Coverage, needs: Sequence[Need], gateway_id: str) -> float:
     """Return the waiting time that a frame from this gateway is expected to save, summed over the members."""
-    return sum(_get_stake_s(need) * predict_arrival(coverage, need, gateway_id) for need in needs)
+    return sum(need.stake_s * predict_arrival(coverage, need, gateway_id) for need in needs)
 
 
 def _iterate_choices(message: OutgoingMessage, needs: list[Need], round_index: int) -> Iterator[FrameChoice]:
@@ -69,8 +72,4 @@ def _iterate_choices(message: OutgoingMessage, needs: list[Need], round_index: i
 
 
 def _build_bitmap(needs: Sequence[Need]) -> int:
-    return sum(need.transfer.member.bit for need in needs)
-
-
-def _get_stake_s(need: Need) -> float:
-    return need.probability * (CYCLE_S if need.is_idle else ROUND_MS / 1000)
+    return sum({need.transfer.member.bit for need in needs})

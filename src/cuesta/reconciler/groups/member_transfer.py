@@ -5,6 +5,7 @@ from msgspec import Struct
 from cuesta.protocol.report import TransferState
 from cuesta.protocol.v3.bursts import ROUNDS_PER_CYCLE
 from cuesta.reconciler.collars.state import CollarState
+from cuesta.reconciler.groups.member_belief import MemberBelief
 from cuesta.reconciler.groups.messages import OutgoingMessage
 from cuesta.reconciler.groups.roster import Member
 from cuesta.reconciler.groups.trials import SUSPICIOUS_TEST_COUNT
@@ -20,6 +21,7 @@ class MemberTransfer(Struct, gc=False):
     member: Member
     delivery: Delivery
     message: OutgoingMessage | None = None
+    belief: MemberBelief | None = None  # None until the first round with `message` since the latest report
     held_count: int = 0  # The latest report showed this many fragments of `message`.
     sent_rounds: frozenset[int] = frozenset()  # These rounds have had a frame for the member since then.
     prompted_rounds: frozenset[int] = frozenset()  # Those of them whose frame was addressed to the member.
@@ -63,7 +65,7 @@ class MemberTransfer(Struct, gc=False):
 
     def select_message(self, message: OutgoingMessage | None) -> None:
         if message is not self.message:
-            self.message, self.held_count = message, 0
+            self.message, self.held_count, self.belief = message, 0, None
             self.sent_rounds = self.prompted_rounds = frozenset()
 
     def apply_report(self, reported_message: OutgoingMessage | None) -> None:
@@ -84,7 +86,7 @@ class MemberTransfer(Struct, gc=False):
             self.miss_count, self.refused_rounds, self.tried_gateway_ids = 0, (), frozenset()
         else:
             self.miss_count += expects_progress
-        self.held_count, self.unheard_count = held_count, 0
+        self.held_count, self.unheard_count, self.belief = held_count, 0, None
         self.sent_rounds = self.prompted_rounds = frozenset()
         self.has_reservation = False
         self.delivery.has_group_body = bool(

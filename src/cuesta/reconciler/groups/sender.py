@@ -42,7 +42,7 @@ _MIN_LARGE_BURST_COUNT = 4
 class _SentFrame(NamedTuple):
     downlink: Downlink
     tested: list[tuple[Member, CollarState]]
-    # The needs that the frame serves, each with its probability and its sent rounds before the frame.
+    # The needs that the frame serves, each with its arrival and its sent rounds before the frame.
     needs: Sequence[tuple[Need, float, frozenset[int]]] = ()
 
 
@@ -186,12 +186,13 @@ class GroupSender:
         """Forget a refused frame, so that the next window repeats it, preferably through another gateway."""
         self.state.sessions.is_verified = False
         self._untested = frame.tested
-        for need, probability, sent_rounds in frame.needs:
-            need.probability = probability
+        for need, arrival, sent_rounds in frame.needs:
+            need.arrival = arrival
             need.transfer.sent_rounds = sent_rounds
             need.transfer.prompted_rounds &= sent_rounds
-            need.transfer.refused_rounds += (self._round_index,)
             need.transfer.has_reservation = False
+        for transfer in {need.transfer.member.dev_eui: need.transfer for need, _, _ in frame.needs}.values():
+            transfer.refused_rounds += (self._round_index,)
 
     def _evaluate_burst(self, now: float) -> None:
         joined = [pair for pair in self._roster.iterate_collars(self.state) if pair[0].has_joined(pair[1])]
@@ -337,9 +338,10 @@ class GroupSender:
         frame = self._send_payload(_rank_keys(gains_s, MIN_GAIN_S), window, choice.payload, now)
         if not (frame and (gateway_id := frame.downlink.gateway_id)):
             return None
-        needs = [(need, need.probability, need.transfer.sent_rounds) for need in choice.needs]
+        needs = [(need, need.arrival, need.transfer.sent_rounds) for need in choice.needs]
         for need in choice.needs:
-            need.probability *= 1 - predict_arrival(coverage, need, gateway_id)
+            need.arrival += (1 - need.arrival) * predict_arrival(coverage, need, gateway_id)
+        for need in choice.needs:
             need.transfer.sent_rounds |= {self._round_index}
             if not need.needs_data:
                 need.transfer.prompted_rounds |= {self._round_index}
