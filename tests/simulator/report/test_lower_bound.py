@@ -52,9 +52,10 @@ def test_each_lost_first_fragment_costs_a_report_interval():
 
 
 def test_collars_with_groups_share_downlinks_and_the_luck_of_their_burst_time():
-    def compute_bound_s(herd_count):
+    def compute_bound_s(herd_count, **times_s):
         assignments = [
-            AssignmentResult(str(index), True, 0, 0, 0, 2, 0, 7, has_groups=True) for index in range(100)
+            AssignmentResult(str(index), True, 0, 0, 0, 2, 0, 7, has_groups=True, **times_s)
+            for index in range(100)
         ]
         edits = [
             EditResult(
@@ -74,6 +75,8 @@ def test_collars_with_groups_share_downlinks_and_the_luck_of_their_burst_time():
     # One herd can be edited just before its burst. All of 12 are within x of theirs with chance (x / 300)^12.
     assert compute_bound_s(herd_count=1) <= 10
     assert 155 < compute_bound_s(herd_count=12) - 10 <= 300 * 0.001 ** (1 / 12)
+    # A scheduler can give all herds one burst time, and be lucky.
+    assert 50 < compute_bound_s(herd_count=12, first_report_at_s=60) < 100
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -118,7 +121,6 @@ def test_no_run_beats_the_bound(driver_type, gateway_count, limit, burst_frames)
         assert report.latency_s.p99 < 1.3 * report.lower_bound_p99_s
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The bound assumes that collars are idle.")
 def test_a_scheduler_that_keeps_collars_polling_does_not_beat_the_bound():
     """Before the edit, each collar gets the first fragment of a transfer that is never completed."""
     scenario = load_small_scenario(

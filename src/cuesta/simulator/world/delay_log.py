@@ -31,6 +31,9 @@ class UplinkOutcome(IntFlag):
     FRAME_RECEIVED = auto()
     FRAGMENT_RECEIVED = auto()
     FORGED_FRAME_RECEIVED = auto()
+    POLLING = (
+        auto()
+    )  # Even without an answer, the next uplink would follow before an idle interval has passed.
 
 
 class DelayLog:
@@ -51,8 +54,10 @@ class DelayLog:
         if self._outcomes and time_s <= self._start_times_s[-1] + _MAX_OUTCOME_DELAY_S:
             self._outcomes[-1] |= outcome
 
-    def get_next_uplink_time(self, from_s: float) -> float:
-        return next((time_s for time_s in self._start_times_s if time_s >= from_s), inf)
+    def find_next_uplink(self, from_s: float) -> tuple[float, int]:
+        """Return its start and its outcome."""
+        uplinks = zip(self._start_times_s, self._outcomes, strict=True)
+        return next((uplink for uplink in uplinks if uplink[0] >= from_s), (inf, 0))
 
     def sum_delays(self, from_s: float, complete_s: float, until_s: float) -> defaultdict[DelayCause, float]:
         """Charge the time after each uplink without a fragment to its cause, up to `until_s`."""

@@ -21,7 +21,7 @@ from cuesta.lorawan.sensitivity import get_device_sensitivity_dbm
 from cuesta.protocol.fragment import PORT, POWER_REDUCTION_DB
 from cuesta.protocol.report import MAX_PROTOCOL_1_REPORT_BYTES, MAX_REPORT_BYTES
 from cuesta.protocol.slots import find_slot_start_ms
-from cuesta.protocol.v3.bursts import MIN_REPORT_GAP_MS
+from cuesta.protocol.v3.bursts import CYCLE_MS, MAX_JITTER_MS, MIN_REPORT_GAP_MS
 from cuesta.protocol.v3.collar import Protocol3Collar
 from cuesta.simulator.world.air import UplinkSignal
 from cuesta.simulator.world.collar_application import CollarApplication
@@ -41,6 +41,7 @@ from cuesta.simulator.world.stolen_copy import FrameTransmitter, StolenCopy
 
 MAX_DOWNLINK_AIRTIME_S = 3.0  # A 51-byte payload takes 2.8 s at SF12.
 MAX_BACKOFF_S = 2.0  # This spreads the uplinks that are sent as soon as possible.
+_TIMING_MARGIN_S = 5.0  # Slots and clock errors move an uplink by less.
 
 
 class Window(Struct, frozen=True, gc=False):
@@ -137,6 +138,9 @@ class EndDevice:
         self._stop_time_s = layout.silent_from_s
         self._uplink_event_id: int | None = None
         self._uplink_start_s = 0.0
+        self._next_uplink_s = inf
+        idle_interval_s = self._settings.idle_interval_s * (1 - self._settings.interval_jitter)
+        self._min_idle_interval_s = min(idle_interval_s, (CYCLE_MS - MAX_JITTER_MS) / 1000) - _TIMING_MARGIN_S
         # The next uplink repeats this transmission.
         self._unanswered_transmission: Transmission | None = None
         self._slot_spreading_factor = self.initial_spreading_factor
@@ -275,7 +279,6 @@ class EndDevice:
             self._layout.dev_eui, signal, uplink, repeated.report if repeated else report
         )
         self._unanswered_transmission = transmission if uplink.repetition_count else None
-        self._rollout.record_transmission(self._layout.dev_eui, is_in_burst=burst is not None)
         if application.is_in_coverage():
             self._start_transmission(transmission)
         last_window_s = self._plan_windows(transmission, burst)
@@ -290,6 +293,10 @@ class EndDevice:
             self._interval_start_s = intended_start_s
             self._jitter_factor = 1 + self._settings.interval_jitter * self._random_generator.uniform(-1, 1)
         self._schedule_next_uplink()
+        is_polling = self._next_uplink_s - time_s < self._min_idle_interval_s
+        self._rollout.record_transmission(
+            self._layout.dev_eui, is_in_burst=burst is not None, is_polling=is_polling
+        )
 
     def _plan_windows(self, transmission: Transmission, burst: TimedBurst | None) -> float:
         """Return the time of the last window."""
@@ -339,6 +346,7 @@ class EndDevice:
         """Return False if the collar does not report in bursts."""
         burst = self._member.plan_burst(earliest_s) if self._member else None
         if burst and burst.start_s < self._stop_time_s:
+            self._next_uplink_s = burst.start_s
             self._uplink_event_id = self._events.schedule(burst.start_s, self._transmit_in_burst, burst)
         return burst is not None
 
@@ -348,6 +356,7 @@ class EndDevice:
             time_s = max(time_s, start_ms / 1000 - self._epoch)
             time_s += self._random_generator.uniform(0, self._settings.clock_error_s)
         if time_s < self._stop_time_s:
+            self._next_uplink_s = time_s
             self._uplink_event_id = self._events.schedule(
                 time_s, self._transmit_uplink, is_regular, data_rate
             )

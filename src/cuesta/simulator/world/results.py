@@ -31,6 +31,7 @@ class AssignmentResult(Struct, frozen=True, gc=False):
     # True if a group frame brought a fragment of exactly this version.
     has_group_fragment: bool = False
     first_report_at_s: float = inf  # The collar's first uplink after the save started, heard or not.
+    was_polling: bool = False  # That uplink was no idle report, whatever the reason.
     first_fragment_at_s: float = inf
     complete_at_s: float = inf  # The collar enforced the fence or, for a scheduled move, stored it.
     delay_cause: DelayCause = "report_interval"

@@ -201,12 +201,12 @@ class RolloutTracker:
     def record_payload_size(self, payload_bytes: int) -> None:
         self.traffic.max_downlink_payload_bytes = max(self.traffic.max_downlink_payload_bytes, payload_bytes)
 
-    def record_transmission(self, dev_eui: str, *, is_in_burst: bool) -> None:
+    def record_transmission(self, dev_eui: str, *, is_in_burst: bool, is_polling: bool) -> None:
         """Record the start of an uplink, also outside coverage."""
         if (collar := self._collars.get(dev_eui)) and collar.has_measured_edit:
-            outcome = (
-                UplinkOutcome.OUTSIDE_BURST if collar.has_groups and not is_in_burst else UplinkOutcome(0)
-            )
+            outcome = UplinkOutcome.POLLING if is_polling else UplinkOutcome(0)
+            if collar.has_groups and not is_in_burst:
+                outcome |= UplinkOutcome.OUTSIDE_BURST
             collar.delays.record_uplink(self._events.time_s, outcome)
 
     def record_outcome(self, dev_eui: str, outcome: UplinkOutcome) -> None:
@@ -317,6 +317,7 @@ class RolloutTracker:
         if progress.edit.activate_at_s is not None:
             complete_at_s = min(complete_at_s, collar.stored.get_first_time(version))
             end_s = delivered_at_s
+        first_report_at_s, first_outcome = collar.delays.find_next_uplink(progress.saved_at_s)
         return AssignmentResult(
             dev_eui=collar.layout.dev_eui,
             is_reachable=collar.layout.is_reachable,
@@ -329,7 +330,8 @@ class RolloutTracker:
             is_protocol_1=collar.is_protocol_1,
             has_groups=collar.has_groups,
             has_group_fragment=version in collar.group_versions,
-            first_report_at_s=collar.delays.get_next_uplink_time(progress.saved_at_s),
+            first_report_at_s=first_report_at_s,
+            was_polling=bool(first_outcome & UplinkOutcome.POLLING),
             first_fragment_at_s=min(collar.started.get_first_time(version), complete_at_s),
             complete_at_s=complete_at_s,
             delay_cause=_find_delay_cause(collar, progress, complete_at_s, min(end_s, self._events.time_s)),

@@ -71,7 +71,7 @@ def _limit_deliveries(scenario: Scenario, demand: Demand, window_s: float) -> tu
     deliveries_per_uplink = demand.uplink_probabilities * successes
     idle_interval_s = scenario.collar.idle_interval_s * (1 - scenario.collar.interval_jitter)
     poll_count = 1 + window_s / demand.poll_interval_s
-    idle_count = poll_count if demand.follows_transfer else 1 + window_s / idle_interval_s
+    idle_count = poll_count if demand.may_be_polling else 1 + window_s / idle_interval_s
     first_counts = np.minimum(1, idle_count * deliveries_per_uplink)
     later_counts = np.minimum(demand.fragment_count - 1, poll_count * deliveries_per_uplink)
     return (first_counts + later_counts).sum(axis=0), successes.max(axis=0)

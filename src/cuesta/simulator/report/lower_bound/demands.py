@@ -29,13 +29,16 @@ class Demand:
     min_latency_s: float  # The wait for a scheduled move's activation, or 0 for any other edit.
     superseded_after_s: float
     has_earlier_edit: bool
-    follows_transfer: bool
+    may_be_polling: (
+        bool  # The collars were polling at the edit, or a slower scheduler could have left them so.
+    )
     fragment_count: int
     # The minimum over this edit and the herd's later edits, any of which confirms it.
     min_fragment_count: int
     spreading_factor: int
     poll_interval_s: float  # The shortest time between two uplinks.
     has_groups: bool
+    first_waits_s: Floats  # In this run, each collar waited this long for its first chance of a fragment.
     # These arrays are indexed by collar and gateway. They hold the mean power above the receiver's
     # sensitivity, and the probabilities that a frame is above it.
     uplink_margins_db: Floats
@@ -69,7 +72,8 @@ def _list_edit_demands(
     result, *later_results = herd_results[index:]
     edit = result.edit
     herd_fragment_count = _find_min_fragment_count(result)
-    groups: dict[tuple[int, int, float, bool], list[AssignmentResult]] = defaultdict(list)
+    follows_transfer = index > 0 and edit.at_s < herd_results[index - 1].edit.at_s + MAX_TRANSFER_S
+    groups: dict[tuple[int, int, float, bool, bool], list[AssignmentResult]] = defaultdict(list)
     for assignment in result.reachable_assignments:
         interval_s = _compute_poll_interval_s(scenario, assignment.is_protocol_1)
         spreading_factor = cell.links[assignment.dev_eui].spreading_factor
@@ -78,6 +82,7 @@ def _list_edit_demands(
             spreading_factor,
             interval_s,
             assignment.has_groups,
+            follows_transfer or assignment.was_polling,
         ].append(assignment)
     later_count = min(
         (
@@ -93,20 +98,33 @@ def _list_edit_demands(
             (edit.activate_at_s or edit.at_s) - edit.at_s,
             later_results[0].edit.at_s - edit.at_s if later_results else inf,
             index > 0,
-            index > 0 and edit.at_s < herd_results[index - 1].edit.at_s + MAX_TRANSFER_S,
+            may_be_polling,
             fragment_count,
             int(min(fragment_count, later_count)),
             spreading_factor,
             interval_s,
             has_groups,
+            np.array([_get_first_wait_s(assignment, edit.at_s) for assignment in group]),
             *_compute_link_probabilities(
                 scenario.radio,
                 spreading_factor,
                 np.array([cell.links[assignment.dev_eui].losses_db for assignment in group]),
             ),
         )
-        for (fragment_count, spreading_factor, interval_s, has_groups), group in groups.items()
+        for (
+            fragment_count,
+            spreading_factor,
+            interval_s,
+            has_groups,
+            may_be_polling,
+        ), group in groups.items()
     ]
+
+
+def _get_first_wait_s(assignment: AssignmentResult, edit_at_s: float) -> float:
+    """A fragment can also use a window of the last uplink before the edit."""
+    is_early = assignment.first_fragment_at_s < assignment.first_report_at_s
+    return 0.0 if is_early else assignment.first_report_at_s - edit_at_s
 
 
 def _compute_poll_interval_s(scenario: Scenario, is_protocol_1: bool) -> float:

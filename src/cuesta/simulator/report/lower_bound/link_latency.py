@@ -23,8 +23,10 @@ def sample_latencies(
     generator: np.random.Generator,
     *,
     can_select_gateway: bool,
-) -> Floats:
-    """Return `samples_per_collar` latencies for each collar of `demand`, sorted.
+) -> tuple[Floats, Floats]:
+    """Return `samples_per_collar` latencies for each collar of `demand`, sorted, in two cases.
+
+    In the first, the wait for the first report is uniform. In the second, it is that of the run.
 
     With `can_select_gateway`, a downlink uses the hearing gateway that is most likely to succeed, given the
     true path loss and all earlier outcomes. Otherwise it uses the network server's first choice, in RX1.
@@ -39,10 +41,12 @@ def sample_latencies(
     uplink_risks = np.full(reach.shape, radio.frame_loss_probability)
     downlink_risks = np.minimum(uplink_risks, entry_probability if demand.has_earlier_edit else 1)
     missing_counts = np.full(len(reach), demand.min_fragment_count)
-    idle_interval_s = demand.poll_interval_s if demand.follows_transfer else scenario.collar.idle_interval_s
+    idle_interval_s = demand.poll_interval_s if demand.may_be_polling else scenario.collar.idle_interval_s
     if demand.has_groups:
         idle_interval_s = min(idle_interval_s, CYCLE_MS / 1000)
-    latencies_s = generator.uniform(0, idle_interval_s, len(reach))
+    uniform_waits_s = generator.uniform(0, idle_interval_s, len(reach))
+    observed_waits_s = np.repeat(np.minimum(demand.first_waits_s, idle_interval_s), samples_per_collar)
+    latencies_s = np.zeros(len(reach))
     rows = np.arange(len(reach))
     for _ in range(MAX_UPLINK_COUNT):
         margins_db = generator.normal(mean_margins_db[rows], radio.fading_sigma_db)
@@ -73,4 +77,7 @@ def sample_latencies(
             demand.poll_interval_s,
             idle_interval_s * generator.uniform(1 - jitter, 1 + jitter, len(rows)),
         )
-    return np.sort(np.maximum(latencies_s, demand.min_latency_s))
+    return (
+        np.sort(np.maximum(uniform_waits_s + latencies_s, demand.min_latency_s)),
+        np.sort(np.maximum(observed_waits_s + latencies_s, demand.min_latency_s)),
+    )
