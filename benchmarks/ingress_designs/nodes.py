@@ -38,9 +38,9 @@ classifier = Classifier()
 admission = Admission(handle_batch, outcomes, DEFAULT_BATCH_INTERVAL_MS / 1000)
 
 
-def adjust_pace(loop):
-    admission.adjust_pace()
-    loop.call_later(overload.TICK_INTERVAL_S, adjust_pace, loop)
+def update_flow_control(loop):
+    admission.update_flow_control()
+    loop.call_later(overload.TICK_INTERVAL_S, update_flow_control, loop)
 
 
 class ProxiedNode:
@@ -51,7 +51,7 @@ class ProxiedNode:
     async def __rsgi__(self, scope, protocol):
         if self._loop is None:
             self._loop = asyncio.get_running_loop()
-            adjust_pace(self._loop)
+            update_flow_control(self._loop)
         event = parse_webhook(await protocol.read(), b"", b"")
         priority, _ = classifier.classify_event(event)
         response = self._loop.create_future()
@@ -75,7 +75,7 @@ async def serve_connections(port):
     async def send_heartbeat():
         connections.send_status([], {})
 
-    adjust_pace(tasks.start_periodic(send_heartbeat, overload.HEARTBEAT_INTERVAL_S).get_loop())
+    update_flow_control(tasks.start_periodic(send_heartbeat, overload.HEARTBEAT_INTERVAL_S).get_loop())
     config = configure_server(
         accept_connection,
         port=port,

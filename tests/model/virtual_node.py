@@ -132,7 +132,7 @@ class VirtualNode:
                 api = _create_api()
                 api.state.context = ApiContext(api_database, settings, node.live_view, node.clock)
                 self._application = NodeApp(node, api)
-                await node.prepare()
+                await node.load_initial_state()
                 await node.join_cluster()
                 yield
 

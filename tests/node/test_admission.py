@@ -171,11 +171,11 @@ async def test_credit_falls_while_the_queue_stands_and_returns_afterwards():
     admission = Admission(print, OutcomeCounts(), 0.0)
     add_webhooks(admission, 1000, Priority.DURABLE, arrived_at=time.monotonic())
     for _ in range(20):
-        admission.adjust_pace()
+        admission.update_flow_control()
     assert admission.credit == overload.MIN_CREDIT
     admission.queue.take_webhooks(1000)
     for _ in range(100):
-        admission.adjust_pace()
+        admission.update_flow_control()
     assert admission.credit == overload.MAX_CREDIT
 
 
@@ -208,7 +208,7 @@ async def test_webhooks_that_bypass_the_queue_are_handled_in_its_order(counts):
 async def test_webhooks_that_have_waited_for_a_tick_join_the_queue():
     admission = Admission(print, OutcomeCounts(), 0.0)
     assert admission.add_ready_webhooks(build_webhooks(3, 0, time.monotonic() - 2 * overload.TICK_INTERVAL_S))
-    admission.adjust_pace()
+    admission.update_flow_control()
     assert admission.queue.length == 3
 
 
@@ -221,5 +221,5 @@ async def test_the_batch_interval_grows_with_the_rate_and_the_senders(monkeypatc
     admission.senders.update(range(sender_count))
     await asyncio.sleep(0)
     clock.monotonic = lambda: 1.0
-    admission.adjust_pace()
+    admission.update_flow_control()
     assert admission.batch_interval_s == expected_s

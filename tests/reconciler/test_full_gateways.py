@@ -4,9 +4,10 @@ import pytest
 from msgspec import structs
 
 from cuesta.protocol.fence import NO_FENCE, Assignment
+from cuesta.protocol.intervals import IDLE_INTERVAL_S
 from cuesta.reconciler.airtime.gateways import GatewayTable
 from cuesta.reconciler.airtime.transmit_schedule import Frame
-from cuesta.reconciler.scheduling.expected_uplinks import IDLE_INTERVAL_S, ExpectedUplink
+from cuesta.reconciler.scheduling.expected_uplinks import ExpectedUplink
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.simulator.in_process import EPOCH
 from tests.reconciler.test_group_gateways import assign_release

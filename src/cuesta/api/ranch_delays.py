@@ -14,7 +14,7 @@ from pydantic_core import to_json
 from cuesta.api.context import ApiContext
 from cuesta.api.gateways import fetch_gateway_loads
 from cuesta.api.ranches import convert_ranch
-from cuesta.reconciler.scheduling.expected_uplinks import IDLE_INTERVAL_S
+from cuesta.protocol.intervals import IDLE_INTERVAL_S
 from cuesta.schema.dawn import DelayCause, RanchDelay
 from cuesta.schema.gateways import GatewayLoad
 from cuesta.schema.ranches import Ranch

@@ -19,6 +19,7 @@ from cuesta.domain.grazing import DAY_S
 from cuesta.domain.history import Span
 from cuesta.geometry.geojson import format_fence
 from cuesta.protocol.fence import convert_to_degrees
+from cuesta.protocol.intervals import IDLE_INTERVAL_S
 from cuesta.schema.base import CollarName, RanchId
 from cuesta.schema.tracks import Track, TrackFormat, TrackSettings, TrackSettingsRequest
 from cuesta.storage.proofs.history import find_animal_keys, find_animal_periods, find_collar_periods
@@ -27,7 +28,7 @@ from cuesta.storage.tracks.reading import StoredTrack, fetch_track
 
 router = create_router("collars")
 
-MAX_REPORT_INTERVAL_S = 900  # An idle collar reports every 5 minutes, so a single lost report is no gap.
+MAX_REPORT_INTERVAL_S = 3 * IDLE_INTERVAL_S  # A single lost report is no gap.
 MAX_TRACK_DAYS = 92
 
 _ByAnimal = Annotated[

@@ -7,12 +7,12 @@ from collections.abc import Collection, Sequence
 from typing import Literal, NamedTuple
 
 from cuesta.domain.schedules import MAX_VERSION_LEAD
+from cuesta.protocol.intervals import IDLE_INTERVAL_S
 
-SILENCE_S = 1800  # Six idle reports in a row were missed.
+SILENCE_S = round(6 * IDLE_INTERVAL_S)
 NO_FIX_TIMEOUT_S = 900  # A collar enforces nothing without a valid fix, but single fixes often fail.
 EARLY_ACTIVATION_S = 30  # Well above the disagreement of two nodes' clocks.
-# This spans two idle reports, so that a delayed uplink is not taken for a slow clock.
-LATE_ACTIVATION_S = 600
+LATE_ACTIVATION_S = round(2 * IDLE_INTERVAL_S)  # A delayed uplink must not be taken for a slow clock.
 
 CollarStatus = Literal["unassigned", "pending", "stored", "unreachable", "synced"]
 CollarFlag = Literal[

@@ -1,12 +1,13 @@
 """What the timestamp of an uplink's webhook shows about the time of that uplink."""
 
+from cuesta.protocol.intervals import IDLE_INTERVAL_S, INTERVAL_JITTER
 from cuesta.protocol.records import ContainmentReport
 from cuesta.protocol.report import Containment
 
 MAX_WEBHOOK_LATENCY_S = 5.0  # This includes the skew of synchronised clocks.
 MAX_WEBHOOK_DELAY_S = 3600.0  # A live uplink with an older timestamp shows a wrong clock, not a backlog.
 # Retried webhooks also keep pace with the backend's clock, but a live uplink soon interrupts them.
-MIN_RESTART_DURATION_S = 540.0  # Two idle report intervals minus their jitter
+MIN_RESTART_DURATION_S = 2 * IDLE_INTERVAL_S * (1 - INTERVAL_JITTER)
 
 
 def convert_timestamp(timestamp: float, now: float) -> float:

@@ -334,7 +334,7 @@ class Node:
             )
         )
 
-    async def prepare(self) -> None:
+    async def load_initial_state(self) -> None:
         """Migrate the database and load this node's ranches, retrying while the database is unavailable."""
         self.tasks.start_periodic(self._run_tick, TICK_INTERVAL_S)
         self.load_balancers.start_probes(self.tasks)
@@ -427,7 +427,7 @@ class Node:
 
     async def _run_tick(self) -> None:
         self._loop_monitor.record_tick()
-        self._admission.adjust_pace(self._loop_monitor.is_overloaded)
+        self._admission.update_flow_control(self._loop_monitor.is_overloaded)
         self.peers.check_connections()
         if self.is_serving and self._cold_start.is_overdue():
             self.update_owners()

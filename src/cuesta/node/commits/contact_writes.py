@@ -10,7 +10,7 @@ from itertools import islice
 
 from cuesta.node.commits.first_contacts import FirstContacts
 from cuesta.node.ranches.registry import Ranches
-from cuesta.node.runtime.ranch_batching import BATCH_LOCK_TIMEOUT_S
+from cuesta.node.runtime.ranch_batching import BATCH_LOCK_TIMEOUT_S, halve_ranch_ids
 from cuesta.protocol.records import Contact
 from cuesta.service import overload
 from cuesta.service.runtime.loop_monitor import LoopMonitor
@@ -109,11 +109,11 @@ class ContactWrites:
         try:
             await self._commit_batch(batch)
         except LockTimeoutError:
-            ranch_ids = sorted({contact.ranch_id for contact in batch})
+            ranch_ids = {contact.ranch_id for contact in batch}
             if len(ranch_ids) == 1:
                 locked_ranch_ids.update(ranch_ids)
                 return
-            for half in (set(ranch_ids[::2]), set(ranch_ids[1::2])):
+            for half in halve_ranch_ids(ranch_ids):
                 await self._write_batch(
                     [contact for contact in batch if contact.ranch_id in half], locked_ranch_ids
                 )

@@ -51,7 +51,7 @@ class NodeServer(uvicorn.Server):
             uvloop.run(self._serve_node())
 
     async def _prepare_node(self) -> None:
-        await self._node.prepare()
+        await self._node.load_initial_state()
         await self._workers.warm_up()
 
     async def _serve_node(self) -> None:

@@ -22,6 +22,11 @@ BATCH_LOCK_TIMEOUT_S = 0.05
 RETRY_INTERVAL_S = 0.1
 
 
+def halve_ranch_ids(ranch_ids: set[str]) -> tuple[set[str], set[str]]:
+    ordered_ids = sorted(ranch_ids)
+    return set(ordered_ids[::2]), set(ordered_ids[1::2])
+
+
 class RanchBatcher(Generic[Item, Result]):
     """`commit_batch` returns one result per item. It must be idempotent and use `BATCH_LOCK_TIMEOUT_S`.
 
@@ -70,11 +75,11 @@ class RanchBatcher(Generic[Item, Result]):
             return ()
 
     def _split_batch(self, batch: list[tuple[str, Hashable, Item]]) -> list[asyncio.Future[Result | None]]:
-        ranch_ids = sorted({ranch_id for ranch_id, _, _ in batch})
+        ranch_ids = {ranch_id for ranch_id, _, _ in batch}
         if len(ranch_ids) <= 2:
             return [self._submit_isolated(ranch_id, key, item) for ranch_id, key, item in batch]
         futures: list[asyncio.Future[Result | None]] = [asyncio.Future() for _ in batch]
-        for half in (set(ranch_ids[::2]), set(ranch_ids[1::2])):
+        for half in halve_ranch_ids(ranch_ids):
             entries = {
                 future: entry for future, entry in zip(futures, batch, strict=True) if entry[0] in half
             }

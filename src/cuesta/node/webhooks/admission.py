@@ -63,7 +63,7 @@ class Admission:
         self._schedule_batches()
         return True
 
-    def adjust_pace(self, is_overloaded: bool = False) -> None:
+    def update_flow_control(self, is_overloaded: bool = False) -> None:
         """Call once per tick."""
         now = time.monotonic()
         if any(webhook.arrived_at < now - overload.TICK_INTERVAL_S for webhook in self._ready):

@@ -10,6 +10,7 @@ from msgspec import Struct
 from cuesta.lorawan.duty_cycle import MINUTE_S
 from cuesta.lorawan.events import Location, Reception
 from cuesta.lorawan.regions import RX2_OFFSET_S, SubBand
+from cuesta.protocol.intervals import IDLE_INTERVAL_S
 from cuesta.reconciler.airtime.downlink_limit import DownlinkLimitEstimator
 from cuesta.reconciler.airtime.gateway_clock import GatewayClock
 from cuesta.reconciler.airtime.group_frame_support import GroupFrameSupport
@@ -17,7 +18,7 @@ from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.airtime.transmit_schedule import Frame, TransmitSchedule
 from cuesta.reconciler.links.recent_mean import RecentMean
 from cuesta.reconciler.links.survey import MAX_LOSS_RUN
-from cuesta.reconciler.scheduling.expected_uplinks import IDLE_INTERVAL_S, ExpectedUplinks
+from cuesta.reconciler.scheduling.expected_uplinks import ExpectedUplinks
 from cuesta.reconciler.settings import DeliverySettings
 
 _IDLE_SHARE = 2 / 3

@@ -9,11 +9,7 @@ from itertools import islice
 from msgspec import Struct
 
 from cuesta.lorawan.duty_cycle import HOUR_S
-from cuesta.reconciler.scheduling.expected_uplinks import (
-    IDLE_INTERVAL_S,
-    INTERVAL_JITTER,
-    TRANSFER_INTERVAL_S,
-)
+from cuesta.protocol.intervals import IDLE_INTERVAL_S, INTERVAL_JITTER, TRANSFER_INTERVAL_S
 
 READ_DELAY_S = 7.0  # With an RX1 delay of 5 s, RX2 opens 6 s after the uplink.
 # A former owner can have stopped before its read for an uplink of this age at the takeover.

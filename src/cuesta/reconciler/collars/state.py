@@ -11,6 +11,7 @@ from cuesta.lorawan.events import Reception, Uplink
 from cuesta.protocol.capabilities import NO_CAPABILITIES, Capabilities
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import LOW_POWER_REPORT_COUNT, PORT, POWER_REDUCTION_DB, PollHint
+from cuesta.protocol.intervals import IDLE_INTERVAL_S
 from cuesta.protocol.records import ClaimResult, CollarRecord, Condition, Contact, ReceiptClaim, Rejection
 from cuesta.protocol.report import (
     NO_TRANSFER,
@@ -37,7 +38,6 @@ _RECEIVING = TransferState.RECEIVING  # Reading a member from its enum class cos
 _encode_capabilities = lru_cache(maxsize=64)(Capabilities.to_int)
 # A protocol 2 collar announces its capabilities three times in this duration of idle reports.
 _ROLLBACK_DURATION_S = 3 * FULL_REPORT_INTERVAL_S
-_MAX_REPORT_INTERVAL_S = 300.0
 _get_gateway_id = attrgetter("gateway_id")
 _get_preference = attrgetter("rank", "signal_dbm")
 
@@ -201,7 +201,7 @@ class CollarState(ObservedCollar, gc=False):
             self.contact_at, self.saved_rejection = self.last_seen_at, None
             self.is_malformed = report is None and uplink.port == PORT
         if not ((report and report.status) or self.progress.bitmap):
-            self.duration_without_status_s += min(received_at - self.uplink_at, _MAX_REPORT_INTERVAL_S)
+            self.duration_without_status_s += min(received_at - self.uplink_at, IDLE_INTERVAL_S)
         self.apply_frame(uplink, received_at)
         if report is not None:
             self._apply_report(report)

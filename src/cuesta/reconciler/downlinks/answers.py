@@ -14,6 +14,7 @@ from cuesta.domain.airtime import FRAME_CHARGE_DURATION_S, MAX_ITEM_LIFETIME_S
 from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
 from cuesta.lorawan.events import QueueUpdate, Reception, Uplink
 from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PORT
+from cuesta.protocol.intervals import IDLE_INTERVAL_S, INTERVAL_JITTER
 from cuesta.reconciler.airtime.gateways import Gateway, RanchGateways
 from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.airtime.reservation import Reservation, build_reservation
@@ -23,7 +24,6 @@ from cuesta.reconciler.downlinks.sent_events import SENT_EVENT_TIMEOUT_S
 from cuesta.reconciler.downlinks.tracker import DownlinkQueue, DownlinkTracker
 from cuesta.reconciler.links.routes import Route, compute_min_sender_snr_db, list_possible_senders
 from cuesta.reconciler.links.windows import Window, compute_charge_s, list_slowest_windows, list_windows
-from cuesta.reconciler.scheduling.expected_uplinks import IDLE_INTERVAL_S, INTERVAL_JITTER
 from cuesta.reconciler.settings import DeliverySettings
 
 ITEM_LIFETIME_S = 9.0  # A collar's uplinks are at least 10 s apart.

@@ -14,6 +14,7 @@ from cuesta.domain.timestamps import MAX_WEBHOOK_LATENCY_S
 from cuesta.lorawan.events import QueueUpdate
 from cuesta.lorawan.multicast import MulticastFrame
 from cuesta.protocol.fragment import PORT
+from cuesta.protocol.intervals import MIN_INTERVAL_S
 from cuesta.reconciler.airtime.reservation import Reservation
 from cuesta.reconciler.downlinks.machine import (
     AWAITED_STATES,
@@ -34,8 +35,8 @@ MAX_LATE_PUSH_DELAY_S = 60.0
 _IDLE_HISTORY_LENGTH = 3  # Most collars are idle, so this one decides the memory.
 _PERSISTENT_FAILURE_COUNT = 3  # A rejoin, or a MAC command that the collar answers, costs only one item.
 _MAX_UNSENT_COUNT = 8  # Each further unsent item counts as a downlink that the collar did not hear.
-# A collar's uplinks are at least 10 s apart, and an uplink can precede the time that the backend gives it.
-_MIN_UPLINK_INTERVAL_S = 10.0 - MAX_WEBHOOK_LATENCY_S
+# An uplink can precede the time that the backend gives it.
+_MIN_UPLINK_INTERVAL_S = MIN_INTERVAL_S - MAX_WEBHOOK_LATENCY_S
 _UNACCEPTED_STATES = DownlinkState.REFUSED, DownlinkState.REJECTED
 # Reading a member from its enum class costs as much as a function call.
 _READY, _REJECTED = DownlinkState.READY, DownlinkState.REJECTED

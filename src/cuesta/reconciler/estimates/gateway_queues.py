@@ -9,8 +9,8 @@ from math import exp, floor, inf
 from typing import NamedTuple
 
 from cuesta.lorawan.duty_cycle import HOUR_S
+from cuesta.protocol.intervals import IDLE_INTERVAL_S
 from cuesta.reconciler.estimates.workload import Workload
-from cuesta.reconciler.scheduling.expected_uplinks import IDLE_INTERVAL_S
 from cuesta.reconciler.settings import DeliverySettings
 
 # This delay applies per fragment, for each uplink that collides per uplink that is heard.

@@ -11,11 +11,11 @@ from math import exp, hypot, log
 from statistics import fmean
 from typing import NamedTuple
 
+from cuesta.protocol.intervals import IDLE_INTERVAL_S
 from cuesta.reconciler.estimates.gateway_queues import GatewayQueues
 from cuesta.reconciler.estimates.workload import Workload
 from cuesta.reconciler.groups.completion import estimate_group_completion_s
 from cuesta.reconciler.links.survey import LinkCounts
-from cuesta.reconciler.scheduling.expected_uplinks import IDLE_INTERVAL_S
 from cuesta.reconciler.settings import DeliverySettings
 
 TYPICAL_LOSS = 0.09

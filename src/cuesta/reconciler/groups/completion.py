@@ -3,9 +3,9 @@
 from collections.abc import Sequence
 from itertools import count
 
+from cuesta.protocol.intervals import TRANSFER_INTERVAL_S
 from cuesta.reconciler.estimates.workload import Workload
 from cuesta.reconciler.groups.roster import CYCLE_S
-from cuesta.reconciler.scheduling.expected_uplinks import TRANSFER_INTERVAL_S
 
 _MAX_CYCLE_FAILURE = 0.9
 _LOSS_WEIGHT = 0.5  # Fitted in journal/completion-estimate.md.

@@ -9,15 +9,11 @@ from math import inf, log
 
 from cuesta.lorawan.duty_cycle import MINUTE_S
 from cuesta.protocol.fragment import PollHint
+from cuesta.protocol.intervals import IDLE_INTERVAL_S, INTERVAL_JITTER, TRANSFER_INTERVAL_S
 from cuesta.reconciler.airtime.gateways import Gateway
 from cuesta.reconciler.downlinks.answers import Answer
 from cuesta.reconciler.links.routes import Route, Router
-from cuesta.reconciler.scheduling.expected_uplinks import (
-    IDLE_INTERVAL_S,
-    INTERVAL_JITTER,
-    TRANSFER_INTERVAL_S,
-    ExpectedUplink,
-)
+from cuesta.reconciler.scheduling.expected_uplinks import ExpectedUplink
 from cuesta.reconciler.scheduling.poll_hints import choose_hint
 from cuesta.reconciler.scheduling.scheduler import Scheduler
 from cuesta.reconciler.transfers.delivery import Delivery

@@ -5,9 +5,7 @@ from bisect import bisect_left, bisect_right
 
 from msgspec import Struct
 
-IDLE_INTERVAL_S = 300.0
-TRANSFER_INTERVAL_S = 30.0
-INTERVAL_JITTER = 0.1
+from cuesta.protocol.intervals import IDLE_INTERVAL_S
 
 
 class ExpectedUplink(Struct, gc=False):

@@ -3,12 +3,13 @@
 from cuesta.lorawan.duty_cycle import MINUTE_S
 from cuesta.lorawan.sensitivity import GATEWAY_SENSITIVITY_DBM
 from cuesta.protocol.fragment import HINT_ACKNOWLEDGEMENT_COUNTS, PollHint
+from cuesta.protocol.intervals import MIN_INTERVAL_S
 from cuesta.reconciler.downlinks.answers import Answer
 from cuesta.reconciler.transfers.delivery import Delivery
 
 _ACKNOWLEDGEMENT_COUNT = 2  # A lost acknowledgement costs a whole idle interval.
 _MIN_LEFT_BEHIND_S = 900.0
-_PROMPT_UPLINK_S = 10  # Just after the receive windows have closed.
+_PROMPT_UPLINK_S = int(MIN_INTERVAL_S)
 _MIN_PROMPT_SLOT_COUNT = 3  # With fewer free slots, the next fragment would probably have to wait.
 _COLLIDING_FRAMES_PER_UPLINK = 1.08
 _MIN_LOW_POWER_MARGIN_DB = 30  # With less power, the animal can still walk to five times its distance.

@@ -17,13 +17,14 @@ from cuesta.protocol.fragment import (
     TransferPlan,
     remove_timing,
 )
+from cuesta.protocol.intervals import IDLE_INTERVAL_S
 from cuesta.protocol.records import Condition
 from cuesta.protocol.report import NO_TRANSFER, TransferSection, TransferState
 from cuesta.protocol.v3.group_messages import plan_completion
 from cuesta.reconciler.airtime.gateways import Gateway
 from cuesta.reconciler.collars.challenges import build_storage_challenge, plan_challenge
 from cuesta.reconciler.collars.state import CollarState
-from cuesta.reconciler.scheduling.expected_uplinks import IDLE_INTERVAL_S, ExpectedUplink
+from cuesta.reconciler.scheduling.expected_uplinks import ExpectedUplink
 from cuesta.reconciler.settings import EncodingName
 from cuesta.reconciler.transfers.handover_forms import needs_active_version
 from cuesta.reconciler.transfers.target_selection import StorageChallenge

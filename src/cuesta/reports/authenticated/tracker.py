@@ -12,6 +12,7 @@ from cuesta.domain.timestamps import MAX_WEBHOOK_LATENCY_S
 from cuesta.lorawan.events import Uplink
 from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.fragment import PORT
+from cuesta.protocol.intervals import IDLE_INTERVAL_S, INTERVAL_JITTER
 from cuesta.protocol.records import MAX_FRAME_GAP, Condition, KeyChange
 from cuesta.protocol.report import Report
 from cuesta.protocol.v3.brief_reports import authenticate_brief_report
@@ -33,7 +34,7 @@ from cuesta.reports.positions import find_routine_position, is_plausible_fix, re
 from cuesta.reports.reading import compute_fingerprint, read_report
 from cuesta.reports.tracking import Novelty, ObservedCollar, Reading
 
-OVERDUE_S = 660.0  # Two idle reports are missing, even with their jitter.
+OVERDUE_S = 2 * IDLE_INTERVAL_S * (1 + INTERVAL_JITTER)  # Two idle reports are missing.
 # Small reports have sent every pending field by then.
 _MAX_INCOMPLETE_REPORT_COUNT = 24
 

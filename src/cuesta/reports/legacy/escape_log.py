@@ -14,6 +14,7 @@ from operator import attrgetter
 from msgspec import structs
 
 from cuesta.domain.timestamps import MAX_WEBHOOK_DELAY_S, MAX_WEBHOOK_LATENCY_S, have_equal_ages
+from cuesta.protocol.intervals import IDLE_INTERVAL_S, INTERVAL_JITTER
 from cuesta.protocol.records import Arrival, ContainmentReport
 from cuesta.reports.escapes import Escape
 from cuesta.reports.legacy.placement import find_predecessor, place_report
@@ -32,7 +33,7 @@ from cuesta.reports.legacy.report_order import (
     is_successor,
 )
 
-_MAX_REPORT_INTERVAL_S = 360.0  # The idle interval, its jitter and a margin.
+_MAX_REPORT_INTERVAL_S = IDLE_INTERVAL_S * (1 + 2 * INTERVAL_JITTER)  # The jitter, and an equal margin.
 _MIGRATED_SESSION = -1  # Releases before 0.3.0 stored no session or frame counter of an escape.
 _get_sort_key = attrgetter("reported_at", "frame_counter", "digest")
 

@@ -13,6 +13,7 @@ from msgspec import Struct
 from cuesta.domain.clock_leads import ClockLead
 from cuesta.domain.timestamps import MAX_WEBHOOK_DELAY_S, MAX_WEBHOOK_LATENCY_S, MIN_RESTART_DURATION_S
 from cuesta.lorawan.events import Uplink
+from cuesta.protocol.intervals import MIN_INTERVAL_S
 from cuesta.protocol.records import MAX_FRAME_GAP, ContainmentReport
 from cuesta.reports.reading import FINGERPRINT_BYTES, compute_fingerprint
 
@@ -20,7 +21,6 @@ RESTART_UPLINK_COUNT = 3
 _ENDED_SESSION_COUNT = 16
 _EARLIER_FINGERPRINT_BYTES = 15 * FINGERPRINT_BYTES
 _MIN_TIME_INCREMENT_S = 0.001
-_MIN_UPLINK_INTERVAL_S = 10.0
 _DEFAULT_LOST_DURATION_S = 86400.0
 
 
@@ -95,9 +95,7 @@ class UplinkOrder(Struct, gc=False, array_like=True):
     def record_lost_period(self, start: float, end: float) -> None:
         """Record that a restore has lost the uplinks from `start`, which is 0 if it is unknown, to `end`."""
         self.lost_until = end
-        self.lost_frame_count += int(
-            (end - start if start else _DEFAULT_LOST_DURATION_S) / _MIN_UPLINK_INTERVAL_S
-        )
+        self.lost_frame_count += int((end - start if start else _DEFAULT_LOST_DURATION_S) / MIN_INTERVAL_S)
         self.max_lost_frame_counter = self.max_frame_counter + self.lost_frame_count
 
     def correct_times(self, lead: ClockLead, now: float) -> None:

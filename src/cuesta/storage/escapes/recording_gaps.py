@@ -11,12 +11,12 @@ from collections.abc import Sequence
 from typing import NamedTuple
 from uuid import UUID, uuid4
 
+from cuesta.protocol.intervals import MIN_INTERVAL_S
 from cuesta.protocol.records import Contact
 from cuesta.protocol.report import Containment
 from cuesta.storage.connection.database import Database
 
 MAX_WATERMARK_AGE_S = 5  # A takeover needs less time while the database is available.
-_MIN_REPORT_INTERVAL_S = 10
 _NOW = "date_part('epoch', clock_timestamp())"
 
 _WATERMARKS = """(
@@ -105,7 +105,7 @@ _RECORD_OVERTAKEN_CONTACTS = f"""
         ORDER BY dev_eui, seen_at
     )
     INSERT INTO recording_gaps
-    SELECT ranch_id, min(seen_at), max(least(next_seen_at, seen_at + {_MIN_REPORT_INTERVAL_S}))
+    SELECT ranch_id, min(seen_at), max(least(next_seen_at, seen_at + {MIN_INTERVAL_S}))
     FROM overtaken GROUP BY 1 ORDER BY 1
     ON CONFLICT (ranch_id, started_at) DO UPDATE
     SET ended_at = greatest(recording_gaps.ended_at, excluded.ended_at)

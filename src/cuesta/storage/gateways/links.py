@@ -3,10 +3,11 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
+from cuesta.protocol.intervals import IDLE_INTERVAL_S
 from cuesta.storage.connection.database import Database
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 
-SILENCE_S = 900.0  # This spans three idle report intervals.
+SILENCE_S = 3 * IDLE_INTERVAL_S
 # A gateway that has not been the first choice for any of a ranch's uplinks within this time only overhears
 # it.
 _RELIANCE_S = 86_400.0
