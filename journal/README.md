@@ -180,6 +180,10 @@ each named after its symptom.
 - [What a load generator costs](generator-cost.md)
 - [Why was the slowest 1% slow?](delay-causes.md)
 
+## The source
+
+- [Rules with several homes, and names](duplicated-rules.md)
+
 ## Figures of releases
 
 - [The figures of release 0.1.0](figures-of-release-0.1.md)
