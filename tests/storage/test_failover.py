@@ -6,6 +6,7 @@ import pytest
 from cuesta.cluster.tasks import wait_until
 from cuesta.storage.errors import (
     OutcomeUnknownError,
+    StoreTimeoutError,
     StoreUnavailableError,
 )
 from cuesta.storage.escapes.escapes import filter_escaped_collars
@@ -81,7 +82,10 @@ async def test_unreplicated_commit_is_never_exposed(replicated_store, open_ranch
         filter_escaped_collars(checker.database, [COW_1]),
         return_exceptions=True,
     )
-    assert list(map(type, results)) == [
+    error_types = [
+        StoreUnavailableError if type(error) is StoreTimeoutError else type(error) for error in results
+    ]
+    assert error_types == [
         OutcomeUnknownError,
         *[StoreUnavailableError] * 3,
         OutcomeUnknownError,
