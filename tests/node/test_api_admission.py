@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
+from contextlib import AsyncExitStack
 
 import pytest
 
@@ -127,7 +128,11 @@ async def test_idle_workers_are_not_limited_after_an_overload(requests):
     assert isinstance(requests._admission.admit_request("north", scope, False, 0), contextlib.nullcontext)
 
 
-async def test_the_streams_of_views_are_never_refused(requests):
-    requests.path = "/view/stream"
-    await requests.send_requests(2 * overload.MAX_WAITING_API_REQUESTS)
-    assert (len(requests.started), requests.refusals) == (2 * overload.MAX_WAITING_API_REQUESTS, [])
+@pytest.mark.parametrize("path", ["/v1/ranches/north/view/stream", "/v1/releases/fire"])
+async def test_views_and_the_progress_of_a_release_are_never_refused(path):
+    admission = ApiAdmission(time.monotonic, time.monotonic)
+    scope = {"method": "GET", "path": path, "headers": []}
+    async with AsyncExitStack() as stack:
+        for _ in range(2 * overload.MAX_WAITING_API_REQUESTS):
+            async with asyncio.timeout(0):
+                await stack.enter_async_context(admission.admit_request("north", scope, False, 0))

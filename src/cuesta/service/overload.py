@@ -110,6 +110,9 @@ _BULK_PATH = re.compile(
     r"/v1(/ranches/[^/]+)?/(imports|exports|proofs?|forecasts?|collar-keys|edits/[^/]+/proof)\b"
 )
 _STREAM_PATH = re.compile(r"/v1(/ranches/[^/]+)?/(events|view)/stream$")
+# The request of a view's stream costs little more than its refusal, and `ViewHub` limits the reads. The staff
+# follow a release across ranches during the overload that it can cause.
+_UNSHEDDABLE_PATH = re.compile(r"/v1/ranches/[^/]+/view/stream|/v1/releases/[^/]+")
 
 
 def build_overload_error(detail: str) -> HttpError:
@@ -143,9 +146,7 @@ def is_stream_request(scope: Scope) -> bool:
 
 
 def is_sheddable_request(scope: Scope) -> bool:
-    """The request of a view's stream costs little more than its refusal, and `ViewHub` limits the reads."""
-    match = _STREAM_PATH.match(scope["path"])
-    return scope["path"].startswith("/v1/") and not (match and match[2] == "view")
+    return scope["path"].startswith("/v1/") and not _UNSHEDDABLE_PATH.fullmatch(scope["path"])
 
 
 def is_bulk_request(scope: Scope) -> bool:
