@@ -10,6 +10,7 @@ from cuesta.protocol.fence import Assignment
 from cuesta.protocol.records import Condition
 from cuesta.protocol.report import Report, TelemetrySection, encode_report
 from tests.reconciler.harness import Ranch
+from tests.reproductions.support.violations import IS_CONTROL, assert_no_violations, mark_open_bug
 from tests.support.fences import CENTER, create_paddock
 
 
@@ -69,3 +70,18 @@ def test_a_low_battery_counts_before_any_payload_has_shown_a_wrong_key(has_wrong
     [contact] = ranch.reconciler.drain_contacts()
     expected = Condition.MALFORMED_REPORT if has_wrong_key else Condition.IMPLAUSIBLE_POSITION
     assert contact.condition == expected
+
+
+@mark_open_bug()
+def test_the_first_random_payload_sets_no_battery_level():
+    random_generator = Random(1)
+    violations = []
+    for _ in range(500):
+        ranch, collar = create_fenced_collar()
+        [expected] = ranch.reconciler.drain_contacts()
+        payload = b"\xff" if IS_CONTROL else random_generator.randbytes(random_generator.choice([7, 8, 11]))
+        send_uplink(ranch, collar, payload=payload)
+        [contact] = ranch.reconciler.drain_contacts()
+        if contact.battery_percent != expected.battery_percent:
+            violations.append(f"payload {payload.hex()} set battery_percent {contact.battery_percent}")
+    assert_no_violations(violations)
