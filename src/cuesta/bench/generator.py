@@ -20,6 +20,7 @@ from cuesta.bench.backlog import Backlog
 from cuesta.bench.farmers import Farmers
 from cuesta.bench.first_reads import FirstReads
 from cuesta.bench.fleet import Device, Fleet
+from cuesta.bench.gateway_reports import GatewayReports
 from cuesta.bench.http_pool import HttpPool
 from cuesta.bench.network_server import NetworkServer
 from cuesta.bench.networks import create_networks
@@ -75,7 +76,8 @@ class Generator:
         self._ranch_plans = ranch_plans
         self._random_generator = Random(ranch_plans[0].ranch_id)
         self._fleet = Fleet(ranch_plans, traffic, self._random_generator)
-        self._server = NetworkServer(traffic, self._random_generator)
+        self._reports = GatewayReports(self._fleet)
+        self._server = NetworkServer(traffic, self._random_generator, self._reports)
         self._consoles = Consoles(self._random_generator)
         self._share = len(self._fleet.devices) / total_collar_count
         self._cleanup = contextlib.AsyncExitStack()
@@ -97,7 +99,8 @@ class Generator:
     async def start_gateway_broker(self, password: str, address: tuple[str, int]) -> str:
         host, port = address
         url = self._server_access["gateway_broker_url"] = await self._start_server(
-            serve_gateway_broker(password, self._request_multicast, port, host), address
+            serve_gateway_broker(password, self._request_multicast, port, host, self._reports.subscriptions),
+            address,
         )
         return url
 
@@ -122,7 +125,7 @@ class Generator:
             ranches = zip(self._ranch_plans, self._fleet.ranches, strict=True)
             await create_networks(target, self._traffic, self._server_access, ranches, network_count)
         await self._farmers.register_fleet()
-        self._expiry_task = asyncio.create_task(self._expire_requests())
+        self._periodic_task = asyncio.create_task(self._run_periodic_work())
 
     async def start_warm_up(self, is_whole_fleet: bool) -> None:
         """Let one collar of each herd report, or all of them. A backend in service has heard them before."""
@@ -365,11 +368,13 @@ class Generator:
         else:
             self._result.samples[operation].record_success(scheduled_at, time.monotonic())
 
-    async def _expire_requests(self) -> None:
+    async def _run_periodic_work(self) -> None:
         while True:
             await asyncio.sleep(EXPIRY_INTERVAL_S)
             self._pool.expire_requests()
             self._backlog.pool.expire_requests()
+            if self._reports.subscriptions:
+                self._reports.publish_due_statistics()
 
     async def _wait_for_responses(self) -> None:
         # An event would add work to every response.

@@ -8,6 +8,7 @@ from random import Random
 
 from cuesta.bench import chirpstack_bodies, tts_bodies
 from cuesta.bench.fleet import Device, Gateway
+from cuesta.bench.gateway_reports import GatewayReports
 from cuesta.bench.plan import Traffic
 from cuesta.integrations.dialect import Dialect
 from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s, compute_uplink_airtime_s
@@ -26,7 +27,10 @@ Webhooks = tuple[bytes, list[bytes]]  # A request target, and the body of each c
 
 
 class NetworkServer:
-    def __init__(self, traffic: Traffic, random_generator: Random) -> None:
+    def __init__(
+        self, traffic: Traffic, random_generator: Random, reports: GatewayReports | None = None
+    ) -> None:
+        self._reports = reports
         self._traffic = traffic
         self._random_generator = random_generator
         self._is_tts = traffic.dialect == Dialect.TTS
@@ -96,6 +100,8 @@ class NetworkServer:
         if self._is_tts:
             body = tts_bodies.encode_downlink_sent(*subject, item.payload)
         else:
+            if self._reports:
+                self._reports.publish_command(gateway.eui, device.collar.dev_eui)
             body = chirpstack_bodies.encode_tx_ack(
                 *subject, item.item_id, device.downlink_counter, gateway.eui, channel
             )

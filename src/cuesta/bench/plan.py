@@ -60,7 +60,7 @@ class Traffic:
 
     @property
     def needs_broker(self) -> bool:
-        return self.group_fraction > 0 and self.dialect == Dialect.CHIRPSTACK
+        return self.dialect == Dialect.CHIRPSTACK
 
     @property
     def pending_fraction(self) -> float:

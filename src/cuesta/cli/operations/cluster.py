@@ -78,9 +78,6 @@ def prepare_cluster(
     max_downlinks_per_minute: Annotated[
         int, typer.Option(min=0, help="As for `cuesta bench`.")
     ] = Traffic.max_downlinks_per_minute,
-    groups: Annotated[
-        bool, typer.Option("--groups", help="Send ChirpStack's group frames to the generators.")
-    ] = False,
 ) -> None:
     """Generate the secrets and settings of a test cluster on several hosts, for `cuesta bench`."""
     if output.exists():
@@ -91,9 +88,7 @@ def prepare_cluster(
         layout = Layout.load_file(layout_path)
     except ClusterError as error:
         raise CommandError(str(error)) from None
-    traffic = Traffic(
-        dialect=dialect, max_downlinks_per_minute=max_downlinks_per_minute, group_fraction=float(groups)
-    )
+    traffic = Traffic(dialect=dialect, max_downlinks_per_minute=max_downlinks_per_minute)
     key, queue_urls = secrets.token_hex(), layout.list_queue_urls()
     broker_urls = list_broker_urls(queue_urls, key) if traffic.needs_broker else []
     environment = build_node_environment(traffic, key, queue_urls, broker_urls) | layout.environment

@@ -100,8 +100,6 @@ def parse_spec_setup(spec: ClusterSpec, traffic: Traffic, workers: list[str]) ->
     ]:
         if environment[variable] != value:
             raise CommandError(f"the cluster was prepared for {option} {environment[variable]}, not {value}")
-    if traffic.needs_broker and environment[node_settings.BROKER_VARIABLE] == "{}":
-        raise CommandError("--group-fraction requires a cluster that was prepared with --groups")
     return _convert_spec(spec, workers)
 
 

@@ -10,9 +10,11 @@ from zlib import crc32
 
 from cuesta.domain.clock import Clock
 from cuesta.domain.timestamps import convert_timestamp
+from cuesta.integrations.errors import PermissionDeniedError
 from cuesta.lorawan.events import NetworkEvent, Uplink
 from cuesta.lorawan.server_records import DownlinkCounters
 from cuesta.node.delivery.network_server import NetworkServer
+from cuesta.node.gateways.broker_reports import BrokerReports
 from cuesta.node.gateways.counter_queue import READ_INTERVAL_S, CounterQueue, ReadResult
 from cuesta.node.ranches.registry import Ranches
 from cuesta.reconciler.airtime.devices import CounterRead
@@ -36,6 +38,7 @@ class CounterReads:
         self._server = server
         self._tasks = tasks
         self._clock = clock
+        self._broker_reports = BrokerReports(server.networks, tasks, clock, self._read_gateway_devices)
         self._queues: dict[tuple[str, str | None], CounterQueue] = {}  # By network id and URL.
         self._running: set[OtherDownlinks] = set()
         self._unknown_devices: dict[str, OtherDownlinks] = {}  # The key is the ranch in the webhook's URL.
@@ -73,20 +76,33 @@ class CounterReads:
 
     async def read_overdue_devices(self) -> None:
         """Charge the answers to uplinks whose webhooks have reached no node."""
-        owners = [
-            (ranch.ranch_id, server.other_downlinks)
-            for ranch in self._ranches.list_all()
-            if ranch.is_active
-            for server in ranch.reconciler.servers
-        ]
         await asyncio.gather(
             *(
                 self._read_overdue_device(ranch_id, downlinks, *device)
-                for ranch_id, downlinks in (*owners, *self._unknown_devices.items())
-                if downlinks and downlinks.settings.reads_downlink_counters
+                for ranch_id, downlinks in self._list_downlinks()
                 for device in downlinks.overdue.pop_due_devices(self._clock.get_time(ranch_id)).items()
             )
         )
+
+    def _list_downlinks(self) -> list[tuple[str, OtherDownlinks]]:
+        """List those whose counters this node reads, each with its ranch id."""
+        owners = [
+            (each.ranch_id, server.other_downlinks)
+            for each in self._ranches.list_all()
+            if each.is_active
+            for server in each.reconciler.servers
+        ]
+        return [
+            (ranch_id, downlinks)
+            for ranch_id, downlinks in (*owners, *self._unknown_devices.items())
+            if downlinks and downlinks.settings.reads_downlink_counters
+        ]
+
+    def _read_gateway_devices(self, gateway_id: str) -> None:
+        for ranch_id, downlinks in self._list_downlinks():
+            if gateway_id in self._ranches.gateways[ranch_id] or ranch_id in self._unknown_devices:
+                downlinks.request_reads(gateway_id, self._clock.get_time(ranch_id))
+                self.start_reads(ranch_id, downlinks)
 
     async def _read_overdue_device(
         self, ranch_id: str, downlinks: OtherDownlinks, dev_eui: str, accounted_timestamp: float
@@ -109,7 +125,9 @@ class CounterReads:
                 )
                 async with await self._clock.start_timer(ranch_id, due_at):
                     now = max(due_at, self._clock.get_time(ranch_id))
-                    await self._read_counters(ranch_id, downlinks, downlinks.pop_due_reads(now), now)
+                    due = downlinks.pop_due_reads(now)
+                    if dev_euis := await self._broker_reports.drop_unanswered(ranch_id, downlinks, due, now):
+                        await self._read_counters(ranch_id, downlinks, dev_euis, now)
         finally:
             self._running.remove(downlinks)
 
@@ -122,7 +140,7 @@ class CounterReads:
 
         def record_result(dev_eui: str, counters: ReadResult) -> None:
             if type(counters) is not DownlinkCounters:
-                downlinks.record_failed_read(dev_eui, now)
+                downlinks.record_failed_read(dev_eui, now, isinstance(counters, PermissionDeniedError))
             elif read := downlinks.record_counters(
                 dev_eui, counters, now, self._clock.get_time(ranch_id) - now
             ):

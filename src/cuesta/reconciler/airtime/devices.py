@@ -42,6 +42,7 @@ class Device(Struct, gc=False):
     join_charges: tuple[tuple[AirtimeAccount, float, float], ...] = ()
     charged_join_count: int = 0  # Reads of the overdue device have already charged this many of them.
     has_failed_read: bool = False  # The latest read has failed.
+    is_unreadable: bool = False  # The latest read was denied, as is each of another tenant's device.
     has_join_event: bool = False  # One has come since the latest uplink.
     has_unread_session: bool = False  # A join has reset counters that can have had uncharged frames.
     charged_timestamps: tuple[float, ...] = ()  # These identify the latest logged frames that are charged.

@@ -9,20 +9,21 @@ The Things Stack has no such counters, so only the frames that its events report
 """
 
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import lru_cache
 from itertools import product
 from math import inf
 
 from cuesta.domain.airtime import FRAME_CHARGE_DURATION_S
 from cuesta.domain.network_ids import DEFAULT_NETWORK_ID
+from cuesta.domain.timestamps import MAX_WEBHOOK_LATENCY_S
 from cuesta.lorawan.events import DownlinkSent, Join, NetworkEvent, Reception, Uplink
 from cuesta.lorawan.regions import REGIONS
 from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, LoggedDownlink
 from cuesta.protocol.fragment import PORT
 from cuesta.reconciler.airtime.devices import CounterRead, Device, UnreadUplink
 from cuesta.reconciler.airtime.gateways import Gateway, RanchGateways
-from cuesta.reconciler.airtime.overdue_uplinks import READ_DELAY_S, OverdueUplinks
+from cuesta.reconciler.airtime.overdue_uplinks import MAX_UNREAD_AGE_S, READ_DELAY_S, OverdueUplinks
 from cuesta.reconciler.airtime.reservation import Reservation, Transmission
 from cuesta.reconciler.links.routes import list_possible_senders
 from cuesta.reconciler.links.windows import Window, find_reported_window, find_window, list_windows
@@ -158,12 +159,54 @@ class OtherDownlinks:
                 dev_euis.append(dev_eui)
         return dev_euis
 
+    def clear_unanswered(
+        self,
+        dev_eui: str,
+        is_unanswered: Callable[[str, Sequence[Gateway]], bool],
+        requested_at: float,
+        now: float,
+    ) -> bool:
+        """Revert the charge of the latest uplink if `is_unanswered` holds for its device address and gateways.
+
+        Return whether the device then needs no read. Its next read still covers that uplink.
+        """
+        device = self._get_device(dev_eui)
+        if not device.unread_uplinks:
+            return False
+        earlier, uplink = device.unread_uplinks[:-1], device.unread_uplinks[-1]
+        if (
+            is_unanswered(device.session_id, uplink.gateways)
+            and now - MAX_UNREAD_AGE_S <= uplink.received_at <= requested_at - READ_DELAY_S
+            and abs(uplink.timestamp - uplink.received_at) <= MAX_WEBHOOK_LATENCY_S
+            and device.session_id
+            and (device.is_unreadable or (device.counters and not (earlier or device.has_failed_read)))
+            and not (device.join_count or device.padded_frames or device.needs_log or uplink.reservation)
+            and not (device.has_missed_uplinks or device.reported_counters)
+        ):
+            self._charge_answer(uplink, -1)
+            device.unread_uplinks = earlier
+            return True
+        return False
+
+    def request_reads(self, gateway_id: str, now: float) -> None:
+        """Read each device of the gateway whose latest uplink has had no read, or assume its answer."""
+        for dev_eui, device in self._devices.items():
+            if (
+                (latest := device.latest_uplink)
+                and device.first_unread_counter <= latest.frame_counter
+                and any(gateway.gateway_id == gateway_id for gateway in latest.gateways)
+            ):
+                device.has_missed_uplinks = True
+                self.due_reads.append((now + READ_DELAY_S, dev_eui))
+                if device.is_unreadable:
+                    self._charge_gateways(latest.gateways, latest.window, now, 1)
+
     def record_counters(
         self, dev_eui: str, counters: DownlinkCounters, requested_at: float, latency_s: float = 0.0
     ) -> CounterRead | None:
         """Return None if nothing was sent. Otherwise pass the result to `charge_frames`."""
         device = self._get_device(dev_eui)
-        device.has_missed_uplinks = device.has_failed_read = False
+        device.has_missed_uplinks = device.has_failed_read = device.is_unreadable = False
         if _shows_no_answer(device, counters, requested_at):
             self._charge_answer(device.unread_uplinks[0], -1)
             device.unread_uplinks = device.reported_counters = ()
@@ -216,13 +259,16 @@ class OtherDownlinks:
             self._charge_answer(uplink, -1)
         return None
 
-    def record_failed_read(self, dev_eui: str, requested_at: float) -> None:
+    def record_failed_read(self, dev_eui: str, requested_at: float, is_denied: bool = False) -> None:
         """Assume the worst durably. No read of another tenant's device ever succeeds."""
         device = self._get_device(dev_eui)
         due = [
             uplink for uplink in device.unread_uplinks if uplink.received_at <= requested_at - READ_DELAY_S
         ]
         device.has_failed_read = True
+        device.is_unreadable = is_denied and not (device.counters and device.counters.total)
+        if device.is_unreadable:
+            device.has_missed_uplinks, device.reported_counters = False, ()
         self._assume_answers(due, requested_at)
         self._charge_joins(device, requested_at)
 

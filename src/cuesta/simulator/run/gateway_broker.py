@@ -1,45 +1,65 @@
 """Serves the gateways' side of ChirpStack's MQTT broker: downlink commands in, acknowledgements out.
 
-It speaks the part of MQTT 3.1.1 that a client needs to publish and subscribe at QoS 0. It routes nothing
-between clients: an acknowledgement goes to the client that published the command.
+It speaks the part of MQTT 3.1.1 that a client needs to publish and subscribe at QoS 0, without wildcards.
 """
 
 import asyncio
 import contextlib
 import hmac
-import io
+from collections import defaultdict
 from collections.abc import AsyncIterator
 from urllib.parse import quote
 
 from chirpstack_api import gw
 from google.protobuf.message import DecodeError
 from paho.mqtt.enums import ConnackCode, MessageType
-from paho.mqtt.properties import VariableByteIntegers
 
 from cuesta.cluster.network.ports import LOOPBACK_HOST
 from cuesta.lorawan.airtime import DataRate
 from cuesta.lorawan.gps_time import convert_gps_to_unix_s
 from cuesta.lorawan.regions import Channel
+from cuesta.network.mqtt import encode_field, read_field, read_packet, write_packet
 from cuesta.simulator.run.queue_api import MulticastHandler
 from cuesta.simulator.world.messages import MulticastRequest
 
 _CONNECT_OPTION_BYTES = 4  # The options are the protocol level, the flags and the keep-alive interval.
 _PACKET_ID_BYTES = 2
+_TOPIC_PREFIX = "simulated"
+
+
+class Subscriptions(defaultdict[bytes, set[asyncio.StreamWriter]]):
+    """The broker's clients, by topic."""
+
+    def __init__(self) -> None:
+        super().__init__(set)
+
+    def publish_message(self, topic: bytes, payload: bytes) -> None:
+        for writer in self.get(topic, ()):
+            write_packet(writer, MessageType.PUBLISH, encode_field(topic) + payload)
+
+    def publish_gateway_message(self, gateway_id: str, suffix: str, payload: bytes) -> None:
+        self.publish_message(f"{_TOPIC_PREFIX}/gateway/{gateway_id}/{suffix}".encode(), payload)
 
 
 @contextlib.asynccontextmanager
 async def serve_gateway_broker(
-    password: str, handle_request: MulticastHandler, port: int = 0, host: str = LOOPBACK_HOST
+    password: str,
+    handle_request: MulticastHandler,
+    port: int = 0,
+    host: str = LOOPBACK_HOST,
+    subscriptions: Subscriptions | None = None,
 ) -> AsyncIterator[str]:
     """Serve holders of `password`, and yield a broker URL that contains it. Port 0 selects a free port."""
     writers: set[asyncio.StreamWriter] = set()
+    topics = Subscriptions() if subscriptions is None else subscriptions
 
     async def serve_client(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         writers.add(writer)
         with contextlib.closing(writer), contextlib.suppress(ConnectionError, EOFError, DecodeError):
             if await _authenticate_client(reader, writer, password):
-                await _answer_packets(reader, writer, handle_request)
-        writers.remove(writer)
+                await _answer_packets(reader, writer, handle_request, topics)
+        for members in writers, *topics.values():
+            members.discard(writer)
 
     server = await asyncio.start_server(serve_client, host, port)
     try:
@@ -56,37 +76,49 @@ def get_broker_address(queue_address: tuple[str, int]) -> tuple[str, int]:
 
 
 def format_broker_url(password: str, host: str, port: int) -> str:
-    return f"mqtt://cuesta:{quote(password, safe='')}@{host}:{port}/simulated"
+    return f"mqtt://cuesta:{quote(password, safe='')}@{host}:{port}/{_TOPIC_PREFIX}"
 
 
 async def _authenticate_client(
     reader: asyncio.StreamReader, writer: asyncio.StreamWriter, password: str
 ) -> bool:
-    packet_type, body = await _read_packet(reader)
-    _read_field(body)  # This skips the protocol name.
+    packet_type, body = await read_packet(reader)
+    read_field(body)  # This skips the protocol name.
     body.read(_CONNECT_OPTION_BYTES)
-    _client_id, _username, supplied_password = _read_field(body), _read_field(body), _read_field(body)
+    _client_id, _username, supplied_password = read_field(body), read_field(body), read_field(body)
     is_valid = packet_type == MessageType.CONNECT and hmac.compare_digest(
         supplied_password, password.encode()
     )
     code = ConnackCode.CONNACK_ACCEPTED if is_valid else ConnackCode.CONNACK_REFUSED_NOT_AUTHORIZED
-    _write_packet(writer, MessageType.CONNACK, bytes([0, code]))
+    write_packet(writer, MessageType.CONNACK, bytes([0, code]))
     return is_valid
 
 
 async def _answer_packets(
-    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, handle_request: MulticastHandler
+    reader: asyncio.StreamReader,
+    writer: asyncio.StreamWriter,
+    handle_request: MulticastHandler,
+    topics: Subscriptions,
 ) -> None:
     while True:
-        packet_type, body = await _read_packet(reader)
+        packet_type, body = await read_packet(reader)
         if packet_type == MessageType.PUBLISH:
-            topic = _read_field(body).removesuffix(b"command/down") + b"event/ack"
-            if acknowledgement := _execute_command(body.read(), handle_request):
-                _write_packet(writer, MessageType.PUBLISH, len(topic).to_bytes(2) + topic + acknowledgement)
+            topic, payload = read_field(body), body.read()
+            topics.publish_message(topic, payload)
+            if payload and (acknowledgement := _execute_command(payload, handle_request)):
+                topics.publish_message(topic.removesuffix(b"command/down") + b"event/ack", acknowledgement)
         elif packet_type == MessageType.SUBSCRIBE:
-            _write_packet(writer, MessageType.SUBACK, body.read(_PACKET_ID_BYTES) + b"\0")
+            reply = body.read(_PACKET_ID_BYTES)
+            while topic := read_field(body):
+                topics[topic].add(writer)
+                reply += body.read(1)  # The requested QoS is granted.
+            write_packet(writer, MessageType.SUBACK, reply)
+        elif packet_type == MessageType.UNSUBSCRIBE:
+            write_packet(writer, MessageType.UNSUBACK, body.read(_PACKET_ID_BYTES))
+            while topic := read_field(body):
+                topics[topic].discard(writer)
         elif packet_type == MessageType.PINGREQ:
-            _write_packet(writer, MessageType.PINGRESP, b"")
+            write_packet(writer, MessageType.PINGRESP, b"")
         else:
             return
 
@@ -110,20 +142,3 @@ def _execute_command(payload: bytes, handle_request: MulticastHandler) -> bytes 
         gateway_id=command.gateway_id, downlink_id=command.downlink_id, items=items
     )
     return acknowledgement.SerializeToString() if items else None
-
-
-async def _read_packet(reader: asyncio.StreamReader) -> tuple[int, io.BytesIO]:
-    header = await reader.readexactly(2)
-    while header[-1] & 0x80:  # The high bit means that the length field continues.
-        header += await reader.readexactly(1)
-    body_bytes, _ = VariableByteIntegers.decode(header[1:])  # type: ignore[no-untyped-call]
-    return header[0] & 0xF0, io.BytesIO(await reader.readexactly(body_bytes))
-
-
-def _read_field(body: io.BytesIO) -> bytes:
-    return body.read(int.from_bytes(body.read(2)))
-
-
-def _write_packet(writer: asyncio.StreamWriter, packet_type: MessageType, body: bytes) -> None:
-    length = VariableByteIntegers.encode(len(body))  # type: ignore[no-untyped-call]
-    writer.write(bytes([packet_type]) + length + body)

@@ -11,6 +11,7 @@ import contextlib
 import itertools
 import math
 import struct
+import time
 from collections.abc import AsyncIterator, Callable
 from enum import IntEnum
 from typing import Annotated, Literal, NamedTuple, cast
@@ -23,6 +24,7 @@ from cuesta.lorawan.regions import Channel
 
 CONNECT_TIMEOUT_S = 12.0  # This allows three keep-alive datagrams.
 _KEEP_ALIVE_INTERVAL_S = 5.0  # The reference forwarder uses the same interval.
+_STATISTICS_INTERVAL_S = 30.0
 _MAX_WINDOW_DELAY_S = 16  # The time of RX2 after the longest RX1 delay.
 _TICKS_PER_SECOND = 1_000_000
 _TIMESTAMP_MODULUS = 1 << 32
@@ -121,6 +123,13 @@ class PacketForwarder(asyncio.DatagramProtocol):
             self._send_datagram(_Type.PULL_DATA, next(self._tokens))
             await asyncio.sleep(_KEEP_ALIVE_INTERVAL_S)
 
+    async def send_statistics(self) -> None:
+        """They have no counts, because the servers count the frames that they forward."""
+        while True:
+            await asyncio.sleep(_STATISTICS_INTERVAL_S)
+            fields = {"time": time.strftime("%Y-%m-%d %H:%M:%S GMT", time.gmtime())}
+            self._send_datagram(_Type.PUSH_DATA, next(self._tokens), msgspec.json.encode({"stat": fields}))
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.DatagramTransport, transport)
 
@@ -176,6 +185,7 @@ async def connect_forwarder(eui: str, address: tuple[str, int]) -> AsyncIterator
                 )
                 stack.callback(transport.close)
                 stack.callback(loop.create_task(forwarder.send_keep_alives()).cancel)
+                stack.callback(loop.create_task(forwarder.send_statistics()).cancel)
                 await forwarder.connected.wait()
         except OSError as error:
             cause = str(error) or f"no PULL_ACK within {CONNECT_TIMEOUT_S:g} s"
