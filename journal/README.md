@@ -45,6 +45,7 @@ each named after its symptom.
 - [Removing a fragment from a shared queue](shared-device-queue.md)
 - [Learning a gateway's downlink limit](learned-downlink-limit.md)
 - [Shared airtime](shared-airtime.md)
+- [ChirpStack's broker instead of a read for each uplink](broker-accounting.md)
 - [The airtime reserve with three million collars](airtime-reserve-at-scale.md)
 - [Assumed airtime is a class of its own](assumed-airtime.md)
 - [Frames that the duty cycle did not count](uncharged-frames.md)

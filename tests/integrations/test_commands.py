@@ -242,6 +242,7 @@ async def test_chirpstack_check_says_why_group_frames_reach_no_gateway(chirpstac
             )
             assert exit_code == 1
             assert expected_cause in get_group_finding(findings)["value"]
+            assert bool(get_advice(findings).get("Gateway commands")) == (password != "secret")
 
 
 async def test_invalid_key_gives_the_message_of_the_server(tts):

@@ -98,9 +98,7 @@ class Site:
         await self.wait_for_messages()
 
     async def wait_for_messages(self):
-        monitor = self._reads._broker_reports._get_monitor(self.network, "")
-        monitor._is_probe_requested.set()
-        await monitor._has_next_probe_ended.wait()
+        await self._reads._broker_reports._get_monitor(self.network, "").wait_for_probe()
 
     async def establish_trust(self):
         async def is_subscribed():

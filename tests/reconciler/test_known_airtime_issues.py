@@ -52,6 +52,17 @@ def test_a_fence_waits_for_answers_to_uplinks_whose_webhooks_have_just_been_lost
         )
 
 
+def test_a_fence_waits_for_the_mac_commands_of_a_things_stack_that_enforces_no_duty_cycle():
+    """P7, as on a gateway that two networks share. In the control, ChirpStack's counters show the answers."""
+    driver = Driver(Assignment(1, create_paddock(1)), network_server="chirpstack" if IS_CONTROL else "tts")
+    answer_count = 13
+    for _ in range(answer_count):
+        uplink = driver.build_uplink(driver.add_collar(), after_s=3, spreading_factor=12)
+        driver.downlinks.record_uplink(uplink, driver.now)
+    if driver.request_payload(driver.collar, after_s=10, spreading_factor=12):
+        raise ViolationError(f"the fragment followed {answer_count * MAC_FRAME_S:.1f} s of MAC commands")
+
+
 def test_an_idle_gateway_without_a_log_sends_a_fence_beside_many_sensors_of_another_tenant():
     """P4: the sensors' uplinks are too recent for the statistics. In the control, the key can read them."""
     driver = Driver(Assignment(1, create_paddock(1)))

@@ -74,7 +74,8 @@ async def connect_client(
     host: str, port: int, uses_tls: bool, username: str | None, password: str | None, timeout_s: float
 ) -> AsyncIterator[MqttClient]:
     """Raise OSError or EOFError unless the broker accepts the connection."""
-    reader, writer = await asyncio.wait_for(asyncio.open_connection(host, port, ssl=uses_tls), timeout_s)
+    async with asyncio.timeout(timeout_s):
+        reader, writer = await asyncio.open_connection(host, port, ssl=uses_tls)
     with closing(writer):
         flags, fields = _CLEAN_SESSION, encode_field(b"")  # The broker assigns the client id.
         for flag, value in (_HAS_USERNAME, username), (_HAS_PASSWORD, password):
@@ -83,7 +84,8 @@ async def connect_client(
                 fields += encode_field(value.encode())
         options = bytes([flags]) + KEEP_ALIVE_S.to_bytes(2)
         write_packet(writer, MessageType.CONNECT, _PROTOCOL + options + fields)
-        packet_type, body = await asyncio.wait_for(read_packet(reader), timeout_s)
+        async with asyncio.timeout(timeout_s):
+            packet_type, body = await read_packet(reader)
         if packet_type != MessageType.CONNACK or body.read()[1:] != b"\0":
             raise ConnectionRefusedError("the broker refuses the connection, the user name or the password")
         yield MqttClient(reader, writer)

@@ -10,7 +10,7 @@ from chirpstack_api import api, common
 from cuesta.integrations import findings
 from cuesta.integrations.application import PAGE_SIZE, Device
 from cuesta.integrations.chirpstack.api import ChirpStackApi, validate_uuid
-from cuesta.integrations.chirpstack.broker_check import check_gateway_broker
+from cuesta.integrations.chirpstack.broker_check import check_gateway_broker, check_gateway_commands
 from cuesta.integrations.chirpstack.records_check import check_records
 from cuesta.integrations.errors import NetworkServerError, NotFoundError, PermissionDeniedError
 from cuesta.integrations.findings import Finding
@@ -69,6 +69,8 @@ class ChirpStackApplication:
             _VERSION_FINDING,
             await check_gateway_broker(self._broker_url),
         ]
+        if self._broker_url:
+            results.append(await check_gateway_commands(self._broker_url))
         devices = await self._fetch_devices()
         profile_ids = sorted({device.device_profile_id for device in devices})
         if devices:

@@ -1,4 +1,4 @@
-"""Checks, without publishing, whether group frames can reach gateways through ChirpStack's broker."""
+"""Checks, without publishing to a gateway, what the nodes can send and read on ChirpStack's broker."""
 
 import asyncio
 from contextlib import suppress
@@ -9,11 +9,28 @@ from google.protobuf.message import DecodeError
 from cuesta.integrations.application import MANAGEMENT_TIMEOUT_S
 from cuesta.integrations.broker_address import BrokerAddress, parse_broker_url
 from cuesta.integrations.chirpstack.broker import open_client, subscribe_topic
+from cuesta.integrations.chirpstack.broker_monitor import BrokerMonitor
 from cuesta.integrations.errors import NetworkServerError
 from cuesta.integrations.findings import Finding, describe_group_obstacle, describe_group_support
 
 _QUIET_PERIOD_S = 1.0  # The broker sends all retained messages at once after the subscription.
 _BROKER_REMEDY = "Set CUESTA_GATEWAY_BROKER_URL to the gateways' MQTT broker and the region's topic prefix."
+_COMMANDS_ADVICE = (
+    "Most uplinks then cost a call of ChirpStack's API. "
+    "Let the broker's account write and read gateway/+/command/down, and read gateway/+/event/stats."
+)
+
+
+async def check_gateway_commands(broker_url: str) -> Finding:
+    monitor = BrokerMonitor(broker_url, handle_loss=lambda _gateway_id: None)
+    connection = asyncio.create_task(monitor.run_connection())
+    await monitor.wait_for_probe()
+    if monitor.is_connected:
+        connection.cancel()
+    await asyncio.wait([connection])
+    if connection.cancelled():
+        return Finding("Gateway commands", "ok", "writable and readable")
+    return Finding("Gateway commands", "change", str(connection.exception()), _COMMANDS_ADVICE)
 
 
 async def check_gateway_broker(broker_url: str | None) -> Finding:

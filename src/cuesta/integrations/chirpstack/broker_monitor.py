@@ -61,6 +61,10 @@ class BrokerMonitor:
         self._has_probe_returned = asyncio.Event()
         self._has_next_probe_ended = asyncio.Event()
 
+    @property
+    def is_connected(self) -> bool:
+        return self._client is not None
+
     async def run_connection(self) -> None:
         """Follow the broker until the connection fails, and then raise NetworkServerUnavailableError."""
         address = self._address
@@ -76,18 +80,22 @@ class BrokerMonitor:
                 while True:
                     self._handle_message(*await client.read_message())
         except* (OSError, EOFError) as errors:
-            error = errors.exceptions[0]
-            raise NetworkServerUnavailableError(f"MQTT broker {address} failed: {error!r}") from None
+            cause = str(errors.exceptions[0]) or "timed out"
+            raise NetworkServerUnavailableError(f"MQTT broker {address} failed: {cause}") from None
         finally:
             self._forget_gateways()
             self._has_next_probe_ended.set()
             self._has_next_probe_ended = asyncio.Event()
 
+    async def wait_for_probe(self) -> None:
+        """Wait until the next probe has returned, or the connection has failed."""
+        self._is_probe_requested.set()
+        await self._has_next_probe_ended.wait()
+
     async def wait_for_commands(self) -> None:
         """Wait until all commands that the broker has accepted so far have arrived, or are known as lost."""
         if time.monotonic() < self._complete_until:
-            self._is_probe_requested.set()
-            await self._has_next_probe_ended.wait()
+            await self.wait_for_probe()
 
     def is_complete(self, gateway_id: str) -> bool:
         """Return whether the gateway's recent commands are all known. The first call subscribes to them."""
@@ -124,9 +132,10 @@ class BrokerMonitor:
             has_ended, self._has_next_probe_ended = self._has_next_probe_ended, asyncio.Event()
             client.publish_message(self._probe_topic, b"")
             try:
-                await asyncio.wait_for(self._has_probe_returned.wait(), PROBE_TIMEOUT_S)
+                async with asyncio.timeout(PROBE_TIMEOUT_S):
+                    await self._has_probe_returned.wait()
             except TimeoutError:
-                raise TimeoutError("no reply to a probe; may the account read command/down?") from None
+                raise TimeoutError("a message on gateway/+/command/down did not return") from None
             finally:
                 if not self._has_probe_returned.is_set():
                     self._forget_gateways()
@@ -135,7 +144,8 @@ class BrokerMonitor:
                 self._prune_history(client, pruned_at := time.monotonic())
             await asyncio.sleep(_MIN_PROBE_INTERVAL_S)
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._is_probe_requested.wait(), KEEP_ALIVE_S / 2)
+                async with asyncio.timeout(KEEP_ALIVE_S / 2):
+                    await self._is_probe_requested.wait()
 
     def _prune_history(self, client: MqttClient, now: float) -> None:
         self._command_times = {

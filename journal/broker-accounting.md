@@ -1,0 +1,37 @@
+# ChirpStack's broker instead of a read for each uplink
+
+## Problem
+
+A frame with only MAC commands causes no event, so a node [read the device's counter](unreported-downlinks.md) after each uplink without a `txack`. At the dawn peak that is nine uplinks in ten.
+Each call is authorized in ChirpStack's PostgreSQL, where it competes with uplinks. In a profile, the reads were about 15% of a node. Another tenant's devices cannot be read at all, so each of their uplinks was
+assumed answered, and only a stream of the gateway's frame log could refund that.
+
+Every downlink passes the broker as a command. But [silence proves nothing](transport-cost.md#chirpstack): the broker may drop a message, the account may lack the right, or the gateway may be elsewhere.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Charge the commands, and drop the counters | Not built. It is exact, but a second ledger must be matched with reservations and `txack` events, and a gap in the subscription has no fallback. |
+| Hold each uplink's charge until the gateway's statistics confirm the commands | Not built. An uplink would count as answered for 40 s instead of 8. By calculation, that takes 7 to 22 s of a gateway's two 36 s allowances at the peak. |
+| Read each twelfth uplink as an audit | Not built. It finds a wrong broker after an hour, where statistics need 30 s. |
+| The commands only decide which reads to skip | Chosen. Counters are cumulative, so a skipped read is deferred and not lost, and every doubt selects the old path. |
+
+Three things make silence evidence:
+
+| Doubt | Evidence |
+|---|---|
+| The connection is dead or behind | A probe on a command topic returns behind all earlier commands. It is sent after the read is due, so it needs no assumption about clocks. Callers share it, and there are at most ten a second. |
+| The account may not read commands. Mosquitto grants such a subscription, and delivers nothing. | The same probe. |
+| The gateway is on another broker or prefix, or a command was dropped | Its statistics must arrive, and count no more frames than there were commands. A refused command leaves a surplus, which is kept for only 20 s, so that it cannot hide a later loss. |
+
+A frame to a relay has the relay's address and answers another device, so it suspends its gateway for 30 s.
+
+**aiomqtt was rejected for this connection**, from its design and without a measurement. It reads one packet for each iteration of the event loop, and its iterator starts a task for each message.
+A loaded node sleeps between batches, so it would have become the slow client for which brokers drop messages. A client for QoS 0 on asyncio's streams has 80 lines, and shares its codec with the simulated broker.
+
+## What remains
+
+- A dropped command is uncounted until the next statistics. If those are dropped too, it is uncounted until the device's next read. Both need a drop while probes return within 2 s.
+- Each device is still read once after a takeover or a cold start, which is when a server has the least to spare.
+- The simulator's own ChirpStack publishes no commands or statistics, so simulated scenarios test only the reads. The load generator's does.
