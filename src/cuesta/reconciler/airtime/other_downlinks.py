@@ -166,7 +166,7 @@ class OtherDownlinks:
         requested_at: float,
         now: float,
     ) -> bool:
-        """Revert the charge of the latest uplink if `is_unanswered` holds for its device address and gateways.
+        """Revert the latest uplink's charge if `is_unanswered` holds for its device address and gateways.
 
         Return whether the device then needs no read. Its next read still covers that uplink.
         """
