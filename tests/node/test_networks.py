@@ -216,6 +216,27 @@ async def test_a_collar_is_served_where_it_reports_while_its_ranch_moves(harness
         assert await collar.send_uplink() == 403
 
 
+async def test_a_stolen_collar_does_not_count_as_moved(harness):
+    async def get_counts():
+        detail = await collar.ranch.get_ranch()
+        return detail.moved_collar_count, detail.collar_count
+
+    async with serve_network(harness) as network:
+        collar = await harness.create_collar()
+        await collar.ranch.put_ranch(RanchRequest(network_id=network.id))
+        collar.webhook_token = network.token
+        await wait_for_status(collar, 204)
+        await collar.confirm_new_edit()
+        assert await get_counts() == (1, 1)
+
+        await collar.ranch.set_stolen(collar.dev_eui)
+
+        async def is_uncounted():
+            return await get_counts() == (0, 0)
+
+        await wait_until("the owner omits the stolen collar", is_uncounted)
+
+
 async def test_an_uplink_outside_the_region_is_flagged_and_gets_no_downlink(harness):
     async with serve_network(harness, region="US915") as network:
         collar = await network.add_collar()

@@ -135,6 +135,11 @@ class RanchReconciler:
     def has_collar(self, dev_eui: str) -> bool:
         return dev_eui in self._collars
 
+    def count_moved_collars(self) -> int:
+        """Omit the retired ones, as the ranch's count of collars does."""
+        collars = filter(None, map(self._collars.get, self.moved_dev_euis))
+        return sum(not collar.record.is_retired for collar in collars)
+
     def list_collars(self) -> list[CollarState]:
         return list(self._collars.values())
 

@@ -160,6 +160,6 @@ class OwnerView:
             estimates=estimates,
             gateway_loads=[] if query.min_version else reconciler.get_gateway_loads(now),
             completion_time=reconciler.estimate_last_completion(now) if query.with_completion else None,
-            moved_collar_count=len(reconciler.moved_dev_euis) if ranch.previous_network else None,
+            moved_collar_count=reconciler.count_moved_collars() if ranch.previous_network else None,
             wrong_region_collar_count=len(reconciler.wrong_region_dev_euis),
         )
