@@ -103,11 +103,12 @@ async def test_no_process_survives_a_killed_simulation(tmp_path, monkeypatch):
     await wait_until("all descendants have exited", have_all_exited)
 
 
-async def test_interactive_demo_simulates_the_collars_that_a_user_registers():
+@pytest.mark.parametrize("ranch_id", ["la-loma", "La_Loma"])
+async def test_interactive_demo_simulates_the_collars_that_a_user_registers(ranch_id):
     with start_cuesta("demo", "--interactive", "--speed=60") as process:
         url, token = read_until(process, r"(http://\S+)/console/#token=(\S+)").groups()
         async with CuestaClient(url, token) as client:
-            ranch = client.select_ranch("la-loma")
+            ranch = client.select_ranch(ranch_id)
             await ranch.put_ranch(RanchRequest(name="La Loma"))
             await ranch.register_collars(
                 CollarRegistration(dev_eui=f"70B3D57ED000000{index}", herd_id="heifers", key=key)
@@ -121,6 +122,6 @@ async def test_interactive_demo_simulates_the_collars_that_a_user_registers():
 
             await wait_until("both collars have confirmed", is_confirmed)
             log = [entry async for entry in client.staff.list_access_log()]
-            assert [entry.ranch_id for entry in log if entry.action == "keys_exported"] == ["la-loma"]
+            assert [entry.ranch_id for entry in log if entry.action == "keys_exported"] == [ranch_id]
         process.send_signal(signal.SIGTERM)
         assert process.wait() == 0

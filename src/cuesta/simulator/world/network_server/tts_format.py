@@ -3,7 +3,10 @@
 As on the real server, a field with a zero value is omitted.
 """
 
+import re
+import zlib
 from datetime import UTC, datetime
+from functools import cache
 from typing import Annotated, Literal
 
 import msgspec
@@ -126,7 +129,14 @@ class TtsEncoder:
 
 
 def identify_device(session: Session) -> Device:
-    return Device(session.ranch_id, session.dev_eui, session.device_address)
+    return Device(_derive_application_id(session.ranch_id), session.dev_eui, session.device_address)
+
+
+@cache
+def _derive_application_id(ranch_id: str) -> str:
+    """A ranch that a user of the interactive demo has created can have an id that the server would refuse."""
+    is_valid = re.fullmatch(r"[a-z0-9][a-z0-9-]{1,35}", ranch_id)
+    return ranch_id if is_valid else f"ranch-{zlib.crc32(ranch_id.encode()):08x}"
 
 
 def _build_rx_metadata(
