@@ -126,6 +126,33 @@ def test_reports_of_many_ranches_leave_a_limited_pool_of_connections_free_for_re
     assert max(receipt_delays_s) < overload.MAX_BACKLOG_DURATION_S
 
 
+@pytest.mark.parametrize(
+    ("first_arrived_at", "taken_count", "is_refused"), [(0.0, 20, True), (0.0, 60, False), (1.0, 20, False)]
+)
+def test_queues_share_one_limit_while_any_of_them_sheds(first_arrived_at, taken_count, is_refused):
+    shed = []
+    queues = overloaded, waiting, idle = [WebhookQueue(shed.append, is_in_sender=True) for _ in range(3)]
+    add_webhooks(overloaded, 1, arrived_at=first_arrived_at)
+    overloaded.shed_late_webhooks(2.0)
+    add_webhooks(waiting, 50, arrived_at=2.0)
+    idle.taken_count = taken_count
+    WebhookQueue.limit_total_length(queues, 2.05)
+    for queue in queues:
+        queue.shed_late_webhooks(2.05)
+    [report] = add_webhooks(waiting, 1, arrived_at=2.05)
+    assert any(webhook is report for webhook in shed) == is_refused
+    assert not idle.is_overloaded(2.05)
+
+
+def test_a_backlog_counts_as_an_overload_before_anything_is_shed():
+    queue = WebhookQueue(pytest.fail)
+    add_webhooks(queue, 1)
+    assert not queue.is_overloaded(overload.OVERLOAD_BACKLOG_DURATION_S - 0.01)
+    assert queue.is_overloaded(overload.OVERLOAD_BACKLOG_DURATION_S + 0.01)
+    queue.take_all_webhooks()
+    assert not queue.is_overloaded(1.0)
+
+
 def test_only_a_waiting_receipt_makes_the_node_limit_api_requests():
     queue = WebhookQueue(print)
     add_webhooks(queue, 1, Priority.DELIVERY)

@@ -75,17 +75,19 @@ def test_the_traffic_of_a_rollout_does_not_move_its_cells():
     assert select_moves(placement, loads, ADDRESSES[:3]) == []
 
 
-def run_coordinator(loads, costs, report_count, is_shedding=True, rate_factor=1):
+def run_coordinator(loads, costs, report_count, is_shedding=True, rate_factor=1, refuses_excess=False):
     """Return the final busy ratios and the moves. A node with cost 1 and a mean load is half busy."""
     placement, _ = balance_placement(create_placement(loads, ADDRESSES), loads, ADDRESSES)
     mean_rate = sum(load.webhook_rate for load in loads.values()) / len(ADDRESSES)
     capacities, moves = Capacities(), []
     for _ in range(report_count):
         rates = {key: load.webhook_rate for key, load in sum_loads(placement, loads, ADDRESSES)[0].items()}
-        busy_ratios = {key: min(0.5 * costs.get(key, 1) * rates[key] / mean_rate, 1) for key in ADDRESSES}
+        demands = {key: 0.5 * costs.get(key, 1) * rates[key] / mean_rate for key in ADDRESSES}
+        busy_ratios = {key: min(demand, 1) for key, demand in demands.items()}
+        answered = {key: rates[key] / (max(demands[key], 1) if refuses_excess else 1) for key in ADDRESSES}
         capacities.record_reports(
             {
-                key: NodeUsage(ratio, rates[key], rate_factor * rates[key], is_shedding and ratio == 1)
+                key: NodeUsage(ratio, rates[key], rate_factor * answered[key], is_shedding and ratio == 1)
                 for key, ratio in busy_ratios.items()
             }
         )
@@ -125,6 +127,14 @@ def test_a_node_that_alone_sheds_loses_cells_although_the_others_are_nearly_as_b
 def test_the_node_that_sheds_first_in_a_backlog_keeps_its_cells():
     costs = dict.fromkeys(ADDRESSES, 1.8) | {ADDRESSES[0]: 2.4}
     assert run_coordinator(draw_loads(1, 600), costs, report_count=20, rate_factor=3.5)[1] == []
+
+
+def test_a_node_that_refuses_its_share_of_a_surge_loses_cells():
+    costs = dict.fromkeys(ADDRESSES, 1.7) | dict.fromkeys(ADDRESSES[:2], 2.6)
+    loads = draw_loads(1, 600)
+    busy_ratios, moves = run_coordinator(loads, costs, 20, rate_factor=3.5, refuses_excess=True)
+    assert max(busy_ratios.values()) < 1
+    assert run_coordinator(loads, costs, 60, rate_factor=3.5, refuses_excess=True)[1] == moves
 
 
 def test_moves_exceed_their_rate_only_by_one_burst():

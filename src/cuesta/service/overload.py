@@ -36,6 +36,8 @@ DURABLE_QUEUE_TIMEOUT_S = RESPONSE_TIMEOUT_S - WRITE_ALLOWANCE_S
 # spare capacity, and make every fragment late meanwhile. The timeout then applies until the node has room for
 # all that waits.
 MAX_BACKLOG_DURATION_S = 0.3 * WEBHOOK_BUDGET_S
+# From this duration on, the node defers the work that can wait, which often ends the backlog in time.
+OVERLOAD_BACKLOG_DURATION_S = MAX_BACKLOG_DURATION_S / 3
 QUEUE_TIMEOUT_S = 0.03 * WEBHOOK_BUDGET_S
 TICK_INTERVAL_S = 0.01 * WEBHOOK_BUDGET_S  # The resolution of the webhook timeouts.
 

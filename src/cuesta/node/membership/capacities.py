@@ -6,6 +6,7 @@ median one. Between the two it is constant, so neither a quiet night nor a peak 
 """
 
 from collections.abc import Collection, Mapping
+from math import inf
 from statistics import fmean, median_low
 from typing import NamedTuple
 
@@ -14,6 +15,8 @@ MIN_BUSY_DIFFERENCE = 0.2  # If the median node is nearly as busy, a move only a
 MIN_REPORT_COUNT = 4  # A shorter peak changes nothing.
 # Above this multiple of the usual webhook rate, as in a backlog, some node always sheds first.
 SURGE_RATIO = 2.0
+# In a surge, a node is slow only if its webhooks have grown by less than this fraction of the median node's.
+_MIN_SURGE_FRACTION = 0.95
 _SHARE_FACTOR = 0.85  # This must take a node beyond `balancing.LOAD_TOLERANCE`.
 _SHEDDING_SHARE_FACTOR = 0.7
 _MIN_CAPACITY = 0.25
@@ -40,7 +43,8 @@ class Capacities:
         A capacity follows the node's present share, so it stops falling while no cell can move.
         """
         median_ratio = median_low(usage.busy_ratio for usage in usages.values())
-        shedding_addresses = _list_shedding(usages)
+        is_surge = _is_surge(usages.values())
+        shedding_addresses = _list_shedding(usages, is_surge)
         self._saturated_report_counts = counts = {
             address: self._saturated_report_counts.get(address, 0) + 1
             for address in _list_saturated(usages, shedding_addresses, median_ratio)
@@ -54,7 +58,9 @@ class Capacities:
         for address, usage in usages.items():
             capacity = self.by_address.pop(address, 1.0)
             if address in slow_addresses and full_rate:
-                factor = _SHEDDING_SHARE_FACTOR if address in shedding_addresses else _SHARE_FACTOR
+                # In a surge, the other nodes have no room for more than is necessary.
+                takes_large_step = address in shedding_addresses and not is_surge
+                factor = _SHEDDING_SHARE_FACTOR if takes_large_step else _SHARE_FACTOR
                 capacity = min(capacity, factor * usage.usual_rate / full_rate)
             elif usage.busy_ratio < median_ratio - MIN_BUSY_DIFFERENCE:
                 capacity *= _RECOVERY_FACTOR
@@ -62,11 +68,21 @@ class Capacities:
                 self.by_address[address] = max(capacity, _MIN_CAPACITY)
 
 
-def _list_shedding(usages: Mapping[str, NodeUsage]) -> list[str]:
-    """List the shedding nodes, unless a surge of the whole cluster's webhooks explains that."""
-    present_rate = sum(usage.present_rate for usage in usages.values())
-    is_surge = present_rate > SURGE_RATIO * sum(usage.usual_rate for usage in usages.values())
-    return [] if is_surge else [address for address, usage in usages.items() if usage.is_shedding]
+def _is_surge(usages: Collection[NodeUsage]) -> bool:
+    present_rate = sum(usage.present_rate for usage in usages)
+    return present_rate > SURGE_RATIO * sum(usage.usual_rate for usage in usages)
+
+
+def _list_shedding(usages: Mapping[str, NodeUsage], is_surge: bool) -> list[str]:
+    """List the shedding nodes. In a surge, omit those that still take their share of it."""
+    addresses = [address for address, usage in usages.items() if usage.is_shedding]
+    if not is_surge:
+        return addresses
+    growths = {
+        key: usage.present_rate / usage.usual_rate for key, usage in usages.items() if usage.usual_rate
+    }
+    min_growth = _MIN_SURGE_FRACTION * median_low(growths.values() or [0.0])
+    return [address for address in addresses if growths.get(address, inf) < min_growth]
 
 
 def _list_saturated(

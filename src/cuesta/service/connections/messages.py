@@ -69,7 +69,7 @@ class Request(Struct, omit_defaults=True):
     echoed_time: float = 0.0  # The `sent_at` of the latest response, if there are webhooks.
     calls: list[Call] = []
     changed_ranch_ids: list[str] = []  # A peer has committed changes of these ranches.
-    is_shedding: bool = False  # The sender is refusing some of this node's webhooks.
+    is_shedding: bool = False  # The sender is refusing some of this node's webhooks, or soon will.
     has_late_receipts: bool = False  # Even receipts and escapes are waiting for credit.
     # The outcomes of the webhooks that an ingress has answered itself.
     outcome_counts: dict[str, int] = {}

@@ -83,7 +83,7 @@ class OutboundConnection:
         self._listener = listener
         self._outcomes = outcomes
         refusal = overload.build_overload_error(f"node {address} is behind, and has more urgent webhooks")
-        self._queue = WebhookQueue(partial(outcomes.refuse_webhook, refusal), is_in_sender=True)
+        self.queue = WebhookQueue(partial(outcomes.refuse_webhook, refusal), is_in_sender=True)
         self._sent: dict[int, Webhook] = {}  # These webhooks have no response yet. The key is their number.
         self._replies: dict[int, asyncio.Future[Reply | None]] = {}
         self._call_ids = count()
@@ -106,10 +106,10 @@ class OutboundConnection:
         return self.status is None or self._silence_s > _OVERDUE_SILENCE_S
 
     def send_webhook(self, webhook: Webhook) -> None:
-        if self._queue.length or self._next_number >= self._credit_limit:
-            self._queue.add_webhook(webhook)
+        if self.queue.length or self._next_number >= self._credit_limit:
+            self.queue.add_webhook(webhook)
         else:
-            self._queue.taken_count += 1
+            self.queue.taken_count += 1
             self._add_to_request(webhook)
 
     def send_outcome_counts(self, counts: dict[str, int]) -> None:
@@ -136,7 +136,7 @@ class OutboundConnection:
         if self.status is None:
             webhooks = list(self._sent.values())
             self._sent = {}
-        return webhooks + self._queue.take_all_webhooks()
+        return webhooks + self.queue.take_all_webhooks()
 
     async def call(
         self, procedure: str, argument: object, result_type: type[Result], timeout_s: float
@@ -175,7 +175,7 @@ class OutboundConnection:
         self._tick_count += 1
         if self._tick_count % _HEARTBEAT_TICK_COUNT == 0 and self._needs_heartbeat(now):
             self._schedule_send()
-        self._queue.shed_late_webhooks(now)
+        self.queue.shed_late_webhooks(now)
         cutoff = now - overload.RESPONSE_TIMEOUT_S
         for number in [number for number, webhook in self._sent.items() if webhook.arrived_at < cutoff]:
             error = build_unavailable_error(f"node {self.address} did not answer in time")
@@ -233,7 +233,7 @@ class OutboundConnection:
 
     def _needs_heartbeat(self, now: float) -> bool:
         """The node's own heartbeats show that the link works. Without them, only a send detects its loss."""
-        is_backlogged = self._queue.length > 0 or self._queue.is_shedding(now)
+        is_backlogged = self.queue.length > 0 or self.queue.is_overloaded(now)
         return self.is_heartbeat_overdue or is_backlogged or self._request != _EMPTY_REQUEST
 
     def _schedule_send(self) -> None:
@@ -251,8 +251,8 @@ class OutboundConnection:
         self._request = Request()
         if request.webhooks:
             request.echoed_time = self._response_sent_at
-        request.is_shedding = self._queue.is_shedding(time.monotonic())
-        request.has_late_receipts = self._queue.has_late_receipts
+        request.is_shedding = self.queue.is_overloaded(time.monotonic())
+        request.has_late_receipts = self.queue.has_late_receipts
         return request
 
     def _add_to_request(self, webhook: Webhook) -> None:
@@ -285,7 +285,7 @@ class OutboundConnection:
             self.failure_reason = "the node is not serving"
             self._attempt_ended.set()
             self._listener.handle_status(self)
-        for webhook in self._queue.take_webhooks(self._credit_limit - self._next_number):
+        for webhook in self.queue.take_webhooks(self._credit_limit - self._next_number):
             self._add_to_request(webhook)
 
     def _answer_webhooks(self, response: messages.Response) -> None:

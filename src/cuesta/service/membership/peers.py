@@ -18,6 +18,7 @@ from cuesta.service.membership.placement import Placement, PlacementUpdate
 from cuesta.service.overload import SILENCE_TIMEOUT_S
 from cuesta.service.runtime.tasks import BackgroundTasks
 from cuesta.service.webhooks.outcomes import OutcomeCounts
+from cuesta.service.webhooks.queue import WebhookQueue
 from cuesta.service.webhooks.webhook import Webhook
 
 _KEPT_PLACEMENT_COUNT = 8  # A process with an older version gets the whole table.
@@ -126,6 +127,7 @@ class Peers:
     def check_connections(self) -> None:
         """Call once per tick."""
         now = time.monotonic()
+        WebhookQueue.limit_total_length([connection.queue for connection in self.connections.values()], now)
         for connection in list(self.connections.values()):
             connection.record_tick(now)
         # This runs second, so that a silent node's webhooks are sent to its standby before they count as

@@ -76,7 +76,7 @@ class LoopMonitor:
         is_sender_shedding: Callable[[float], bool],
         on_pause: Callable[[float], None],
     ) -> None:
-        self.is_overloaded = False  # Some of this node's webhooks are being shed.
+        self.is_overloaded = False  # Some of this node's webhooks are being shed, or soon will be.
         self.disturbed_at = -inf  # The time of the latest overload or pause.
         self.overloaded_at = -inf
         self.mean_lag_s = 0.0
@@ -99,7 +99,7 @@ class LoopMonitor:
         lag_s = max(0.0, now - self._ticked_at - TICK_INTERVAL_S)
         self.mean_lag_s += _SAMPLE_WEIGHT * (lag_s - self.mean_lag_s)
         self.mean_queue_length += _SAMPLE_WEIGHT * (self._queue.length - self.mean_queue_length)
-        self.is_overloaded = self._queue.is_shedding(now) or self._is_sender_shedding(now)
+        self.is_overloaded = self._queue.is_overloaded(now) or self._is_sender_shedding(now)
         if self.is_overloaded:
             self.disturbed_at = self.overloaded_at = now
         self._ticked_at = now

@@ -5,7 +5,7 @@ only its own webhooks.
 """
 
 from collections import OrderedDict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from cuesta.service import overload
 from cuesta.service.webhooks.shedding import SheddingState
@@ -36,8 +36,26 @@ class WebhookQueue:
         self._shedding = SheddingState()
         self.taken_count = 0  # The count is since the previous tick. A sender adds what it sends at once.
 
-    def is_shedding(self, now: float) -> bool:
-        return self._shedding.has_shed_recently(now)
+    @staticmethod
+    def limit_total_length(queues: Collection["WebhookQueue"], now: float) -> None:
+        """Call once per tick with all queues of a sender, before their `shed_late_webhooks`.
+
+        While one of them sheds, the others wait out a backlog only if all together hold at most a tick's
+        work. In an overload of many nodes, the waiting ones would otherwise hold all of the network server's
+        connections (journal/overload-on-many-nodes.md).
+        """
+        excess_count = sum(queue.length - queue.taken_count for queue in queues)
+        if excess_count > 0 and any(queue._shedding.has_shed_recently(now) for queue in queues):
+            for queue in queues:
+                if queue.length > queue._shedding_length:
+                    queue._shedding.record_shedding()
+
+    def is_overloaded(self, now: float) -> bool:
+        """Return whether webhooks are being shed, or soon will be unless the node defers other work."""
+        started_at = self._shedding.backlog_started_at
+        return (
+            self._shedding.has_shed_recently(now) or now > started_at + overload.OVERLOAD_BACKLOG_DURATION_S
+        )
 
     def add_webhook(self, webhook: Webhook) -> None:
         max_length = self._shedding_length if self._shedding.is_strict else self._max_length
