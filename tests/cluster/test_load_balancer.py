@@ -84,6 +84,20 @@ async def test_no_request_goes_to_a_silent_node_after_a_check(cluster, action):
     assert await find_serving_index(cluster, cluster.url + EDITS_PATH) != owner_index
 
 
+async def test_no_request_goes_to_a_silent_node_while_slow_requests_have_marked_the_others(cluster):
+    faults = [await cluster.inject_fault("pause", "backend", index) for index in range(3)]
+    urls = [f"{cluster.url}/v1/ranches/ranch-{index}/edits" for index in range(30)]
+    requests = asyncio.gather(*(send_request(url, "GET") for url in urls), return_exceptions=True)
+    await asyncio.wait([requests], timeout=7)  # Above the timeout of a repeatable request.
+    for fault in faults[1:]:
+        await cluster.recover_fault(fault)
+    async with ClientBuilder().no_proxy().build() as client:
+        await client.head(cluster.url + CHECK_PATH).build().send()
+    assert {await find_serving_index(cluster, cluster.url + EDITS_PATH) for _ in range(4)} == {1, 2}
+    await cluster.recover_fault(faults[0])
+    await requests
+
+
 async def test_edit_without_an_idempotency_key_is_not_repeated(cluster):
     owner_index = await find_serving_index(cluster, cluster.url + EDITS_PATH)
     fault = await cluster.inject_fault("pause", "backend", owner_index)
