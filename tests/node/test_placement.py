@@ -137,6 +137,11 @@ def test_a_node_that_refuses_its_share_of_a_surge_loses_cells():
     assert run_coordinator(loads, costs, 60, rate_factor=3.5, refuses_excess=True)[1] == moves
 
 
+def test_a_surge_that_most_nodes_shed_moves_no_cell():
+    costs = dict.fromkeys(ADDRESSES, 2.3) | {ADDRESSES[0]: 3}
+    assert run_coordinator(draw_loads(1, 600), costs, 20, rate_factor=3.5, refuses_excess=True)[1] == []
+
+
 def test_moves_exceed_their_rate_only_by_one_burst():
     budget, moves, moved_count = MoveBudget(), [Move("cell", "a", "b", 1250)] * 7, 0
     for now in range(300):

@@ -462,7 +462,8 @@ class Node:
         return [ranch_id for ranch_ids in replies.values() for ranch_id in ranch_ids]
 
     async def _poll_store(self) -> None:
-        await self.ranches.poll_store(0.0 if self.database.is_throttled else STANDBY_LOAD_TIME_S)
+        is_overloaded = self.database.is_throttled or self._loop_monitor.is_overloaded
+        await self.ranches.poll_store(0.0 if is_overloaded else STANDBY_LOAD_TIME_S)
         statuses = self.peers.get_statuses().values()
         if not self.ranches.is_store_available and statuses and not any(statuses):
             self.ranches.invalidate_all()  # Nothing answers, so this node is probably the partitioned one.

@@ -74,10 +74,12 @@ def _is_surge(usages: Collection[NodeUsage]) -> bool:
 
 
 def _list_shedding(usages: Mapping[str, NodeUsage], is_surge: bool) -> list[str]:
-    """List the shedding nodes. In a surge, omit those that still take their share of it."""
+    """List the shedding nodes. In a surge, list only a minority that fails to take its share."""
     addresses = [address for address, usage in usages.items() if usage.is_shedding]
     if not is_surge:
         return addresses
+    if 2 * len(addresses) >= len(usages):
+        return []
     growths = {
         key: usage.present_rate / usage.usual_rate for key, usage in usages.items() if usage.usual_rate
     }
