@@ -2,7 +2,7 @@
 
 Each file here records one design decision: the problem, every option that was tried with its numbers, and what failed. Its figures
 are those of its time; [Performance](../docs/performance.md) has the current ones. [bugs/](bugs) has the accounts of single bugs,
-each named after its symptom.
+each named after its symptom. The reviewers, testers and developers that these files mention are language models.
 
 ## Collar protocol
 

@@ -90,7 +90,7 @@ class LostWebhookWorld:
         self.settings = DeliverySettings("chirpstack")
         self.server, self.store = _LoggingServer(self), Store(self.network)
         self._collars = {f"{index:016X}": Collar(f"{index:016X}", KEY) for index in range(_COLLAR_COUNT)}
-        self._probabilities = (0, 0, 0)  # These are of MAC commands, a join and lost webhooks, per uplink.
+        self._probabilities = (0, 0, 0)  # Of MAC commands, a join and lost webhooks, per uplink.
         self._loses_webhooks = {}  # The key is the DevEUI.
 
     def run(self):

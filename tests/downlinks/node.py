@@ -32,7 +32,7 @@ _METRICS = Metrics()
 
 class Node:
     def __init__(self, world):
-        self.loaded_records = {}  # These are the records as the store last returned them to this node.
+        self.loaded_records = {}  # The records as the store last returned them to this node.
         self.is_running = True
         self._world = world
         self._context = Context()

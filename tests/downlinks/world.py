@@ -59,7 +59,7 @@ class World:
     def __init__(self, seed):
         self.violations = []
         self.counts = Counter()
-        self.frames = []  # These are the backend's frames, where only the backend can account for them.
+        self.frames = []  # The backend's frames, where only the backend can account for them.
         self.stream = stream = Random(seed)
         self.network = Network(stream)
         server_name, is_enforced = stream.choice(

@@ -155,7 +155,7 @@ async def test_the_head_count_follows_collars_and_herds(farmer, neighbour):
 
 async def test_a_paddock_keeps_its_id_through_redraws_renames_and_its_deletion(farmer):
     await draw_on_day(farmer, 1, 0, 0, 170, 180)
-    await draw_on_day(farmer, 2, 300, 0, 350, 200)  # This is a strip of B.
+    await draw_on_day(farmer, 2, 300, 0, 350, 200)  # A strip of B.
     await draw_on_day(farmer, 3, 610, 0, 820, 210)
     farmer.set_day(4)
     await farmer.send("PUT", "/paddocks/A", {"name": "Ash", "geometry": PADDOCKS["A"]})

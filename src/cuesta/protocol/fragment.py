@@ -46,7 +46,7 @@ class PollHint(NamedTuple):
     # The collar sends this many reports at `interval_s` once the transfer is complete.
     acknowledgement_count: int = 1
     # These two need the `timed_hints` capability, and TIMED_HINT_BYTES more in the fragment.
-    # This is the exact first interval, from the start of the answered uplink.
+    # The exact first interval, from the start of the answered uplink.
     next_uplink_s: int | None = None
     lowers_power: bool = False  # The reports after the acknowledgements use POWER_REDUCTION_DB less power.
 

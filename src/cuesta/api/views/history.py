@@ -15,7 +15,7 @@ RETENTION_S = 70.0  # After 60 s without a message, a console reads the change f
 @dataclass(slots=True)
 class _Interval:
     changes: Sweep = field(default_factory=lambda: Sweep(set(), set()))
-    ended_at: float = inf  # This is the monotonic time of the next checkpoint.
+    ended_at: float = inf  # The monotonic time of the next checkpoint.
 
 
 class ViewHistory:

@@ -12,7 +12,7 @@ from cuesta.simulator.world.paddock_loop import Paddock
 from cuesta.simulator.world.projection import Position, Projection
 
 # These values are assumptions. They affect path loss and containment only.
-# This is the largest step per axis in one second. It grows with the square root of time.
+# The largest step per axis in one second. It grows with the square root of time.
 GRAZING_STEP_M = 1.5
 DRIFT_SPEED_M_PER_S = 0.1
 # With this probability, the animal crosses the fence despite the collar's stimulus.

@@ -61,7 +61,7 @@ class GrazingHistory:
 
     @cached_property
     def grazed_spans(self) -> dict[str, list[Span]]:
-        """These are the times in which each paddock did not rest, by its id."""
+        """The times in which each paddock did not rest, by its id."""
         matcher, matches = self._matches
         spans = defaultdict(list)
         for stay, own_id, matched_at in matches:

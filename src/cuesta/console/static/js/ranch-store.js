@@ -18,7 +18,7 @@ export class RanchStore {
   #ranchId;
   #copy = new CollarCopy();
   #resumableUntil = 0; // Until then, a new stream brings the missed collars without the change feed.
-  #isBehindBufferingProxy = null; // This is unknown until the first stream has a message or times out.
+  #isBehindBufferingProxy = null; // Unknown until the first stream has a message or times out.
 
   constructor(api, ranchId, signal, onChange) {
     this.#ranchId = ranchId;
