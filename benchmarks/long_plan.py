@@ -132,7 +132,7 @@ async def main():
         ):
             await create_plan(database, ranch)
             gc.freeze()  # A collection in this client would count as latency.
-            for _ in range(int(sys.argv[1]) if len(sys.argv) > 1 else 300):
+            for _ in range(int(sys.argv[1]) if len(sys.argv) > 1 else 100):
                 await keep_plan(ranch, "edit that keeps the plan")
                 await confirm_due_fence(database)
                 for name, move_limit in [("list herds", None), ("list herds, move_limit=1", 1)]:
