@@ -6,6 +6,7 @@ import itertools
 
 import pytest
 import pytest_asyncio
+from pyreqwest.exceptions import RequestError
 
 from cuesta.cluster.tasks import wait_until
 from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
@@ -116,6 +117,24 @@ async def test_a_previous_token_is_accepted_until_it_is_revoked(harness):
         collar.webhook_token = network.token
         assert await collar.send_uplink() == 204
         await harness.client.networks.revoke_previous_webhook_token(network.id)
+        await wait_for_status(collar, 401)
+
+
+async def test_a_restarted_ingress_answers_503_to_an_unknown_token_until_it_has_reached_a_node(tmp_path):
+    async with start_harness(tmp_path, node_count=1) as harness, serve_network(harness) as network:
+        collar = await network.add_collar()
+        cluster = harness.cluster
+        async with harness.inject_fault("pause", cluster.nodes[0]):
+            await cluster.ingresses[0].kill()
+            await cluster.ingresses[0].start()
+
+            async def send_uplink():
+                with contextlib.suppress(RequestError):
+                    return await collar.send_uplink(cluster.webhook_url)
+
+            assert await wait_until("the ingress answers", send_uplink) == 503
+        await wait_for_status(collar, 204)
+        collar.webhook_token = "unknown"
         await wait_for_status(collar, 401)
 
 

@@ -113,7 +113,9 @@ class IngressRouter:
         if connection.peer_addresses is not self._applied_addresses.get(connection.address):
             self._update_addresses()
         relay_statuses(connection, self.peers.connections)
-        if status.networks_revision > self._sources.source_list.revision and not self._is_fetching_sources:
+        if status.networks_revision <= self._sources.source_list.revision:
+            self._sources.is_loaded = True
+        elif not self._is_fetching_sources:
             self._is_fetching_sources = True
             self.tasks.start(self._fetch_sources(connection))
 

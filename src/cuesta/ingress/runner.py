@@ -113,7 +113,7 @@ async def _serve_webhooks(
     if parent := multiprocessing.parent_process():
         loop.add_reader(parent.sentinel, should_exit.set)
     outcomes = OutcomeCounts()
-    sources = WebhookSources(settings.dialect, settings.webhook_tokens)
+    sources = WebhookSources(settings.dialect, settings.webhook_tokens, is_loaded=False)
     router = IngressRouter(settings.node_addresses, settings.connection, classifier, outcomes, sources)
     endpoint = WebhookEndpoint(sources, classifier, router.route_webhook, outcomes)
     loop.add_signal_handler(signal.SIGHUP, _reload_tokens, settings, endpoint)

@@ -3,9 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from dataclasses import astuple, replace
-from functools import lru_cache
 from http import HTTPStatus
-from sys import intern
 
 from msgspec.structs import force_setattr
 
@@ -18,8 +16,6 @@ from cuesta.service.networks import Network, build_networks
 from cuesta.service.webhooks.sources import SourceList, import_adapters
 from cuesta.storage.connection.database import Database
 from cuesta.storage.networks.records import NetworkRecord, load_networks, poll_networks_revision
-
-_MAX_CACHED_GATEWAY_COUNT = 16_384
 
 
 class NetworkTable:
@@ -36,9 +32,6 @@ class NetworkTable:
         self._default = default
         self._fleet_key = fleet_key
         self._load_lock = asyncio.Lock()
-        self._qualify_gateway_id = lru_cache(_MAX_CACHED_GATEWAY_COUNT)(
-            lambda network_id, local_id: intern(self.by_id[network_id].qualify_gateway_id(local_id))
-        )
 
     def get_ranch_network(self, ranch_id: str) -> Network:
         return self.by_id.get(self.list_ranch_network_ids(ranch_id)[0], self._default)
@@ -62,9 +55,9 @@ class NetworkTable:
         if isinstance(event, Uplink):
             force_setattr(event, "queue_address", network.prefix + event.queue_address)
             for reception in event.receptions:
-                reception.gateway_id = self._qualify_gateway_id(network.network_id, reception.gateway_id)
+                reception.gateway_id = network.qualify_gateway_id(reception.gateway_id)
         elif isinstance(event, DownlinkSent) and event.gateway_id:
-            force_setattr(event, "gateway_id", self._qualify_gateway_id(network.network_id, event.gateway_id))
+            force_setattr(event, "gateway_id", network.qualify_gateway_id(event.gateway_id))
 
     async def poll_store(self, database: Database) -> None:
         async with self._load_lock:
@@ -92,7 +85,6 @@ class NetworkTable:
         self.shared_gateway_ids = {
             key for network in networks.values() for key in network.shared_gateways.values()
         }
-        self._qualify_gateway_id.cache_clear()
         changed_ids = {key for key in previous.keys() | networks if previous.get(key) != networks.get(key)}
         for listener in self.listeners:
             listener(changed_ids)

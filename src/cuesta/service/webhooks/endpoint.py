@@ -9,6 +9,7 @@ from http import HTTPStatus
 from starlette.types import Receive, Scope, Send
 
 from cuesta.integrations.errors import WebhookError
+from cuesta.service.connections.outbound import build_unavailable_error
 from cuesta.service.http.asgi import HttpError, build_size_error, read_body, send_no_content, send_problem
 from cuesta.service.overload import WEBHOOK_BUDGET_S, build_overload_error
 from cuesta.service.webhooks.outcomes import OutcomeCounts
@@ -19,6 +20,7 @@ from cuesta.service.webhooks.webhook import Priority, Webhook
 MAX_WEBHOOK_BYTES = 128 * 1024  # An uplink takes about 1.5 KB, and 0.5 KB more for each gateway.
 
 _BACKLOG_ERROR = build_overload_error("the ingress is behind, and has more urgent webhooks")
+_NO_SOURCES_ERROR = build_unavailable_error("no node has listed the networks' webhook tokens yet")
 
 _Respond = Callable[[HttpError | None], None]
 
@@ -64,6 +66,8 @@ class WebhookEndpoint:
         elif (source := self.sources.find_source(headers.get(b"authorization", b""))) is None:
             detail = "expected `Authorization: Bearer WEBHOOK_TOKEN`"
             error = HttpError(HTTPStatus.UNAUTHORIZED, "unauthorized", detail)
+            if not self.sources.is_loaded:
+                error = _NO_SOURCES_ERROR
         elif not f"{path}/".startswith(source.ranch_prefix):
             setting = (
                 "the dialect of this token's network" if source.token_digest else "CUESTA_NETWORK_SERVER"

@@ -47,14 +47,17 @@ class WebhookSource(NamedTuple):
 
 
 class WebhookSources:
-    def __init__(self, default_dialect: Dialect, default_tokens: AcceptedTokens) -> None:
+    def __init__(
+        self, default_dialect: Dialect, default_tokens: AcceptedTokens, is_loaded: bool = True
+    ) -> None:
         self._default_tokens = default_tokens
         self.source_list = SourceList()
+        self.is_loaded = is_loaded  # Until then, an unknown token can be that of a stored network.
         self._default_source = _build_source("", default_dialect)
         self._verified_sources: dict[bytes, WebhookSource] = {}  # The key is the Authorization header.
 
     def set_source_list(self, source_list: SourceList) -> None:
-        self.source_list = source_list
+        self.source_list, self.is_loaded = source_list, True
         self._verified_sources = {}
 
     def set_default_tokens(self, tokens: AcceptedTokens) -> None:
