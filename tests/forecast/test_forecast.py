@@ -7,14 +7,19 @@ from datetime import UTC, datetime, timedelta
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.in_process import finish_run
 from cuesta.forecast.link_model import estimate_loss
 from cuesta.forecast.prediction import predict_cell
 from cuesta.reconciler.links.survey import LinkCounts
+from cuesta.reconciler.settings import DeliverySettings
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.features import FeatureRequest
 from cuesta.schema.forecasts import ForecastMove, ForecastRequest
+from cuesta.simulator.in_process import CellRun
 from cuesta.simulator.report.summary import build_report
+from cuesta.simulator.run.deployment import describe_network
 from cuesta.simulator.scenario import RadioSettings
+from cuesta.simulator.world.air import Air
 from cuesta.simulator.world.edit_plan import plan_edits
 from cuesta.simulator.world.layout import build_layout
 from tests.forecast.observation import build_input, observe_and_deliver
@@ -56,6 +61,31 @@ def test_forecast_uses_groups_only_where_the_real_collars_hear_them(monkeypatch)
     observations = [replace(each, has_heard_group=False) for each in herd.observations]
     ungrouped = replace(ranches[0], herds=[replace(herd, observations=observations)])
     assert predict_cell(forecast, [ungrouped])[0].p99_s > 2 * actual_s
+
+
+def test_muted_collars_interfere_as_often_and_get_their_fences_as_fast(monkeypatch):
+    scenario = load_small_scenario("fleet.collar_count=120", "edits.start_s=1800", "edits.herd_fraction=1")
+    (layout,) = build_layout(scenario)
+    edits = plan_edits(scenario)
+    signals = []
+    start_uplink = Air.start_uplink
+    monkeypatch.setattr(
+        Air, "start_uplink", lambda air, signal: signals.append(signal) or start_uplink(air, signal)
+    )
+
+    def measure_run(mutes_idle_collars):
+        signals.clear()
+        run = CellRun(scenario, layout, edits, DeliverySettings(**describe_network(scenario)))
+        run.mutes_idle_collars = mutes_idle_collars
+        run.advance(1800)
+        signal_count = len(signals)
+        heard_count = run.reconcilers[layout.ranches[0].ranch_id].link_survey.counts.heard_count
+        report = build_report(scenario, [finish_run(run, scenario, edits)], wall_time_s=0, settings={})
+        return heard_count, (signal_count, report.latency_s.p50, report.latency_s.p99)
+
+    (muted_count, muted_figures), (heard_count, figures) = measure_run(True), measure_run(False)
+    assert muted_count < heard_count / 10
+    assert muted_figures == pytest.approx(figures, rel=0.1)
 
 
 def test_collisions_that_the_simulation_explains_are_not_counted_as_link_loss():

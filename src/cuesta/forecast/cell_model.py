@@ -105,6 +105,8 @@ class CellModel:
             for index, (at_s, ranch_id, herd_id, fence) in enumerate(sorted(moves, key=lambda move: move[0]))
         }
         run = self._create_run(self._radio, seed, list(edits), new_gateway)
+        # Groups, and the accounting of other downlinks behind ChirpStack, depend on the idle reports.
+        run.mutes_idle_collars = not (self._has_groups or self._settings.reads_downlink_counters)
         for edit, fence in edits.items():
             run.advance(edit.at_s)
             run.save_edit(edit, fence)

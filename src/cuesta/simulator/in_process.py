@@ -54,6 +54,10 @@ class CellRun:
             ranch.ranch_id: RanchReconciler(settings, RanchGateways(gateways), Keyring(FLEET_KEY))
             for ranch in layout.ranches
         }
+        # Muting each heard collar that awaits no receipt saves a third of the CPU time (journal/forecast.md).
+        # It hides idle reports from the reconciler, so set it only to predict one unicast edit of each herd.
+        self.mutes_idle_collars = False
+        self._awaited_dev_euis: set[str] = set()
         self._settings = settings
         self._random = create_stream(scenario.seed, "groups", layout.index)
         self._other_downlinks = [
@@ -138,6 +142,8 @@ class CellRun:
             reconciler.update_collar(
                 structs.replace(record, assignments=assignments, held_fences=held_fences)
             )
+            self._awaited_dev_euis.add(record.dev_eui)
+            self.cell.set_collar_muted(record.dev_eui, False)
         self._start_writes(reconciler.downlinks)
         estimate = reconciler.estimator.estimate_version(assignment.version, now)
         prediction = (
@@ -153,6 +159,9 @@ class CellRun:
             for claim in commands.claims:
                 reconciler.resolve_claim(claim, ClaimResult.RECORDED)
                 self._receipts.add((claim.dev_eui, claim.version))
+                self._awaited_dev_euis.discard(claim.dev_eui)
+        if self.mutes_idle_collars and webhook.dev_eui not in self._awaited_dev_euis:
+            self.cell.set_collar_muted(webhook.dev_eui, True)
         self._start_writes(reconciler.downlinks)
         self.cell.complete_webhook(webhook, succeeded=True)
 

@@ -80,6 +80,10 @@ class Air:
                 other.interferers.append((signal.data_rate.spreading_factor, signal.powers_dbm))
         self._uplinks.append(signal)
 
+    def discard_uplink(self, signal: UplinkSignal) -> None:
+        """Finish `signal` without decoding it."""
+        self._uplinks.remove(signal)
+
     def finish_uplink(self, signal: UplinkSignal) -> list[GatewayReception]:
         self._uplinks.remove(signal)
         noise_floor_dbm = get_gateway_noise_floor_dbm(signal.data_rate)

@@ -63,6 +63,9 @@ class RadioCell:
     def is_converged(self) -> bool:
         return self.rollout.is_converged()
 
+    def set_collar_muted(self, dev_eui: str, is_muted: bool) -> None:
+        self._radio.set_collar_muted(dev_eui, is_muted)
+
     def stop_collars(self) -> None:
         """End all uplinks, so that only delayed webhooks and scheduled downlinks remain."""
         self._radio.stop_collars()

@@ -107,6 +107,9 @@ class EndDevice:
         radio = context.scenario.radio
         self.links = links
         self.initial_spreading_factor = selector.select_data_rate(links).spreading_factor
+        # While this is set, an idle uplink only repeats the previous one's signal, and is passed to it.
+        self.start_interference: Callable[[UplinkSignal], None] | None = None
+        self._idle_signal: UplinkSignal | None = None  # The latest uplink, if the idle interval follows it.
         self._recorded_links: LinkResult | None = None
         self._events = context.events
         self._region = context.region
@@ -185,7 +188,7 @@ class EndDevice:
             return
         self._rollout.record_outcome(self._layout.dev_eui, UplinkOutcome.FRAME_RECEIVED)
         payload = self._mac.receive_downlink(frame)
-        self._unanswered_transmission = None
+        self._unanswered_transmission = self._idle_signal = None
         self.receiver.cancel_windows(self._events.time_s, includes_group_windows=False)
         if payload:
             self._application.receive_payload(payload)
@@ -220,6 +223,9 @@ class EndDevice:
             self.logger.record_fragment(payload, is_multicast=is_multicast)
 
     def _transmit_uplink(self, is_regular: bool, data_rate: DataRate | None) -> None:
+        if self.start_interference and self._idle_signal:
+            self.start_interference(self._repeat_signal(self._idle_signal))
+            return
         self._prepare_uplink()
         time_s = self._events.time_s
         data_rate = data_rate or self._select_data_rate()
@@ -235,6 +241,15 @@ class EndDevice:
             self._schedule_uplink(start_s + self._random_generator.uniform(0, MAX_BACKOFF_S), is_regular)
         else:
             self._send_frame(Channel(frequency_hz, data_rate), is_regular, burst=None)
+
+    def _repeat_signal(self, signal: UplinkSignal) -> UplinkSignal:
+        """Return `signal` at the present time and on a random channel, and schedule the next uplink."""
+        start_s, random_generator = self._events.time_s, self._random_generator
+        jitter_factor = 1 + self._settings.interval_jitter * random_generator.uniform(-1, 1)
+        self._schedule_uplink(start_s + jitter_factor * self._settings.idle_interval_s, is_regular=True)
+        end_s = start_s + signal.end_s - signal.start_s
+        frequency_hz = random_generator.choice(self._frequencies_hz)
+        return UplinkSignal(start_s, end_s, frequency_hz, signal.data_rate, self.links, signal.eirp_dbm)
 
     def _transmit_in_burst(self, burst: TimedBurst) -> None:
         self._prepare_uplink()
@@ -294,6 +309,7 @@ class EndDevice:
             self._jitter_factor = 1 + self._settings.interval_jitter * self._random_generator.uniform(-1, 1)
         self._schedule_next_uplink()
         is_polling = self._next_uplink_s - time_s < self._min_idle_interval_s
+        self._idle_signal = None if is_polling else signal
         self._rollout.record_transmission(
             self._layout.dev_eui, is_in_burst=burst is not None, is_polling=is_polling
         )

@@ -9,7 +9,7 @@ from cuesta.lorawan.airtime import compute_airtime_s
 from cuesta.lorawan.frame_security import DATA_HEADER
 from cuesta.lorawan.regions import Channel
 from cuesta.protocol.fragment import PORT
-from cuesta.simulator.world.air import Air, DownlinkSignal, GatewayReception
+from cuesta.simulator.world.air import Air, DownlinkSignal, GatewayReception, UplinkSignal
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.end_device import DataRateSelector, EndDevice, Transmission, Window
@@ -104,6 +104,10 @@ class RadioNetwork:
         if not is_online:
             self._air.abort_receptions(gateway, "gateway_offline")
 
+    def set_collar_muted(self, dev_eui: str, is_muted: bool) -> None:
+        """A muted collar's idle uplinks only interfere with others, which saves most of their CPU time."""
+        self._devices[dev_eui].start_interference = self._start_interference if is_muted else None
+
     def stop_collars(self) -> None:
         for device in self._devices.values():
             device.stop_transmitting()
@@ -170,6 +174,10 @@ class RadioNetwork:
             self._members[address][transmission.dev_eui] = device
         self._air.start_uplink(transmission.signal)
         self._events.schedule(transmission.signal.end_s, self._finish_uplink, transmission)
+
+    def _start_interference(self, signal: UplinkSignal) -> None:
+        self._air.start_uplink(signal)
+        self._events.schedule(signal.end_s, self._air.discard_uplink, signal)
 
     def _finish_uplink(self, transmission: Transmission) -> None:
         receptions = self._air.finish_uplink(transmission.signal)
