@@ -49,6 +49,8 @@ async def protect_lost_versions(
     `kind` and `change_set` are those of a farmer's operation. Return its warnings about the collars that get
     the backup's fence or moves.
     """
+    if not ranch.version_floor:  # The database has never been restored.
+        return []
     versions = _map_changed_versions(issue)
     fences = change_set.fences if change_set else []
     collars = await _fetch_uncertain_collars(
@@ -136,7 +138,7 @@ def _list_pending_moves(state: PlanState, cohort: Cohort) -> list[tuple[float, i
 
 
 async def _fetch_uncertain_collars(ranch: LockedRanch, dev_euis: set[str]) -> dict[str, _UncertainCollar]:
-    if not (ranch.version_floor and dev_euis):
+    if not dev_euis:
         return {}
     rows = await ranch.connection.fetch(
         f"""
