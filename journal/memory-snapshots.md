@@ -93,19 +93,24 @@ Instead, a sole synchronous standby writes its hash to etcd every second, as a *
 Such a leader can still be demoted and elected again, and Patroni would then rewind the complete copy. `pre_promote.sh` therefore holds its
 promotion until the standby returns and takes the lease.
 
+### Both standbys are absent
+
+At first two synchronous standbys wrote no witness, because one of them can have unconfirmed WAL that the other lacks, which would block an ordinary
+failover. A test then lost rows: both standbys' servers were down, etcd kept its quorum, and the resumed server restarted. It was elected on a new
+timeline, and they were rewound.
+
+The objection holds only for one standby's own position. The first standby by name now asks the other for its position, and records the lower one.
+Every node that can be promoted has that WAL.
+
 ### Cost and limits
 
 A standby reconnects up to about 0.5 s later, and only while etcd has a quorum. Each refused attempt logs that the service file was not found.
-The witness costs one write to etcd a second, while a standby is missing. In `python -m benchmarks.database_failover`, the gap after a fault of the
+The witness costs one write to etcd a second. In `python -m benchmarks.database_failover`, the gap after a fault of the
 primary was 11.0 to 13.9 s, against 10.4 to 12.5 s before; one run each, on different machines.
 
 Two windows remain, of about a second each. A standby can connect unchecked to a machine that stops and resumes within its permit, or within
-the 5 s of a connection attempt that began just as the machine stopped. And a snapshot from the last second before the sole synchronous standby
-fails can precede commits that no witness covers. Only those two machines knew of these commits, so closing that window would take a write to etcd for each commit.
-
-One more case comes from reading the code. If both standbys were synchronous, there is no witness. If both their servers are down while etcd keeps its
-quorum, and the resumed server restarts, it is elected on a new timeline, and they are rewound. A witness from one of two synchronous standbys would
-cover that, but can include unconfirmed WAL that the other lacks, and would then block an ordinary failover.
+the 5 s of a connection attempt that began just as the machine stopped. And a snapshot from the last second before the synchronous standbys
+fail can precede commits that no witness covers. Only the failed machines knew of these commits, so closing that window would take a write to etcd for each commit.
 
 ## Tests
 

@@ -150,6 +150,22 @@ async def test_snapshot_that_only_a_stopped_standby_contradicts_loses_no_commit(
     await wait_for_rows(node, writer)
 
 
+async def test_snapshot_that_is_elected_while_both_standbys_are_down_loses_no_commit(store, tmp_path):
+    node, *standbys = (store.database.nodes[index] for index in await find_roles(store.database))
+    async with RowWriter(store.database) as writer:
+        await take_disk_image(node, tmp_path / "image")
+        await writer.wait_for_commits()
+        await wait_for_witness(store, node)
+        await asyncio.gather(*(member.kill() for member in (node, *standbys)))
+        await resume_snapshot(node, tmp_path / "image")
+        find_postmaster(node).send_signal(signal.SIGQUIT)
+        await asyncio.sleep(OBSERVATION_TIME_S)
+        await asyncio.gather(*(standby.start() for standby in standbys))
+        await writer.wait_for_commits()
+        assert not await writer.find_lost_rows()
+    await wait_for_rows(node, writer)
+
+
 async def test_demoted_primary_overwrites_no_wal_before_the_promotion(store, tmp_path, monkeypatch):
     node, *standbys = (store.database.nodes[index] for index in await find_roles(store.database))
     transfer_lease = LeaderState.transfer_lease

@@ -135,7 +135,7 @@ async def _replace_leader(client: Client, config: DatabaseStartConfig, state: Le
         name.removeprefix(RESTARTED_PREFIX) for name in await state.fetch_last_synchronous_standbys(client)
     ]
     if not names and (witness := get_witness(state)):
-        names = [witness.standby_name]
+        names = witness.standby_names
     if (
         config.name in names
         and await contains_witness(config.local_node.superuser_url, state)

@@ -1,6 +1,6 @@
-"""Records in etcd how far the WAL reaches while one standby alone acknowledges commits.
+"""Records in etcd how far the WAL reaches on all synchronous standbys.
 
-If that standby fails, the other one cannot tell from its own WAL whether the primary still has those commits.
+While they are down, no other WAL shows whether the primary still has the commits that they acknowledged.
 Every later leader must contain the witness (journal/memory-snapshots.md).
 """
 
@@ -19,7 +19,7 @@ WITNESS_INTERVAL_S = 1
 
 
 class Witness(msgspec.Struct, frozen=True):
-    standby_name: str
+    standby_names: list[str]
     fingerprint: WalFingerprint
 
 
@@ -41,14 +41,16 @@ async def record_witness_forever(client: Client, config: DatabaseStartConfig) ->
 
 
 async def _record_witness(client: Client, config: DatabaseStartConfig) -> None:
-    status = await config.local_node.fetch_status(client, "synchronous")
-    if not (end_lsn := status.get("xlog", {}).get("received_location")):
+    """Of two standbys, the first by name records what both have, because either can be promoted."""
+    if not await config.local_node.fetch_status(client, "synchronous"):
         return
     state = await fetch_leader_state(client, config.ordered_etcd_addresses)
-    if not state or state.list_synchronous_standbys() != [config.name]:
+    names = sorted(state.list_synchronous_standbys()) if state else []
+    if not state or names[:1] != [config.name] or not config.nodes.keys() >= set(names):
         return
-    if (previous := get_witness(state)) and previous.fingerprint.end_lsn >= end_lsn:
+    statuses = [await config.nodes[name].fetch_status(client, "synchronous") for name in names]
+    end_lsn = min(status.get("xlog", {}).get("received_location") or 0 for status in statuses)
+    if end_lsn <= (previous.fingerprint.end_lsn if (previous := get_witness(state)) else 0):
         return
     if fingerprint := await asyncio.to_thread(read_fingerprint, Path(config.data_directory), end_lsn):
-        witness = msgspec.to_builtins(Witness(config.name, fingerprint))
-        await state.compare_and_set(client, {"witness": witness})
+        await state.compare_and_set(client, {"witness": msgspec.to_builtins(Witness(names, fingerprint))})
