@@ -34,7 +34,7 @@ def may_be_silent(world, name):
     return all(
         uplink.sent_s + min(uplink.clock_error_s, 0) <= world.now_s - SILENCE_S
         for uplink, deadline in zip(device.delivered_uplinks, device.write_deadlines, strict=False)
-        if deadline < world.step_started_at
+        if deadline < world.step_started_at and uplink.is_contact
     )
 
 

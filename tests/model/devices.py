@@ -18,6 +18,8 @@ from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import NO_FENCE, convert_to_degrees
 from cuesta.protocol.handover import MAX_FIX_ERROR_M, MIN_FIX_ERROR_M
 from cuesta.protocol.v3.collar import Protocol3Collar
+from cuesta.protocol.v3.report import REPORT_PORT
+from cuesta.protocol.v3.report_codec import decode_report
 from cuesta.simulator.run.recorder import convert_to_geojson
 from cuesta.simulator.world.animal_monitor import get_containment
 from cuesta.simulator.world.mac import ApplicationPayload
@@ -46,6 +48,12 @@ class Uplink(NamedTuple):
     sent_s: int
     clock_error_s: int  # The error of the network server's timestamp.
     position: tuple[int, int]
+
+    @property
+    def is_contact(self):
+        """docs/reference/reports.md: an untagged receipt or progress of protocol 3 is no contact."""
+        payload = self.frame.payload
+        return payload.port != REPORT_PORT or decode_report(payload.data).counter is not None
 
 
 class Device:
