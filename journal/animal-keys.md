@@ -103,7 +103,7 @@ the target needs three to six hours with three processes. The searches from 6040
 | 60400031, 60400046, 60400058 | The model expected a proof for a former id that only an empty herd had. | The model now accepts the 404. |
 | 60500013 | The model expected an event for a report of protocol 3 under a mistyped key. | The model was corrected. Saved. |
 | 60500172 | The model did not know that an escape count proves a return. | It passes with the corrected model. |
-| 60600045 | After a restore, an undo removed the fence that follows a pen, and so replaced a lost stored move. | **Open**, and saved. The farmer was warned of the removal, so the model's rule may be too strict. |
+| 60600045 | After a restore, an undo removed the fence that follows a pen, and so replaced a lost stored move. | [Fixed later](model-based-test.md#the-sequences-that-were-left-open), and saved. |
 
 The saved sequence 55000232 failed once during this work; [that account](bugs/report-placed-before-its-predecessor.md) also has
 seed 58000270.

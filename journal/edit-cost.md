@@ -106,4 +106,4 @@ protocol 1.
 
 Of 30 fresh sequences, seed 93005 failed with a `key_mismatch` that has no cause, after a restore and repeated downlinks. A bisection blamed the
 first change above, but that had only shifted the seeded latencies. With other latencies, the same steps failed in 6 of 8 runs just before that
-change, and in 1 of 10 on the commit from which this work started. The cause is not traced. It has no test, because its outcome depends on the number of statements.
+change, and in 1 of 10 on the commit from which this work started. The cause was [a move list that kept a lost move](bugs/move-list-kept-a-lost-move.md).

@@ -125,12 +125,25 @@ Each row has 400 sequences, of consecutive seeds. That is 115,787 operations in 
 | Commit | First seed | Weights | Operations | Failed |
 |---|---|---|---|---|
 | aa29083e | 71,000,000 | Area releases | 18,061 | Three by the model's rule for a reused herd id, and 71000050, a [defect of the selection](releases-across-ranches.md). All are fixed. |
-| aa29083e | 71,100,000 | Default | 21,662 | 71100034: an undo after a restore is refused. Saved, and not traced. |
+| aa29083e | 71,100,000 | Default | 21,662 | 71100034: an undo after a restore is refused. Traced below. |
 | With those fixes | 72,000,000 | Area releases | 18,154 | 0 |
-| The same | 72,100,000 | Default | 21,831 | 72100188: a replayed escape under a mistyped key. Saved, and not traced. |
+| The same | 72,100,000 | Default | 21,831 | 72100188: a replayed escape under a mistyped key. Traced below. |
 | The same | 72,200,000 | Herds | 17,950 | 0 |
 | The same | 72,300,000 | Faults | 18,129 | 0 |
 
 One sequence of the first row stood still for 20 minutes. It looked like a deadlock of the restore, but the harness caused it. It assumes that the server process of a terminated
 connection is about to end. That process was waiting for the restore's lock, and so never read its socket, while a live statement waited for it in turn. The virtual clock stood still for that
 statement, so the restore could not go on. The server now checks its clients' sockets while it waits.
+
+## The sequences that were left open
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 93005 | [A move list kept a lost move](bugs/move-list-kept-a-lost-move.md). | Backend |
+| 60600045 | A merge, and not the undo as first recorded, gave a penned collar the backup's lack of a fence in place of a lost move. `restores_fences` covered only moves with a key. | Backend: it now warns. |
+| 71100034 | The collar enforced a version that the *first* of two restores had lost. The refusal was right, but the model compared only with the second backup. | Model |
+| 72100188, 80100280 | The test sent a report before the node had loaded the mistyped key, since the radio's minutes take none of the node's time. The former key rightly accepted it. | Harness: it waits for the load. |
+| 80000004 | The collar had sent only untagged receipts for a lost version, which the manual does not count as contacts. It was rightly silent. | Model |
+| 58000270 | Fixed earlier. It passes. | |
+
+93005 and 80000004 depend on the latencies, so they were replayed with other seeds of `SetTiming` until they failed.

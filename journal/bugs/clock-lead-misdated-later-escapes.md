@@ -12,7 +12,11 @@ They now keep their order within the last 0.1 s, so such an escape has almost no
 
 **Cost.** The correction rewrites each contact of the ranch. An escape whose times change is uncertain.
 
-**Open.** After a restart, the future time can be the right one. Dating a report at the present could then put a new escape before an earlier return, so it keeps
-the future time. Its alarm is raised at once, but a proof has it only from that time on.
+**Open.** After a restart, the future time can be the right one, so such reports keep it. While it is in the future, a proof
+[states them as uncertain](../animal-keys.md#records-in-the-future). Afterwards it shows a silence, and then the escape at its wrong time.
+
+The records then equal those of a collar that really was silent, on a host whose clock was briefly behind after a boot. Storing the doubt when the node
+sees the future times would cover both histories, but a host that boots with an old time would make all its true history unknown for good. The
+[attempt with recording gaps](clock-corrections.md#fix) failed in that way. `tests/plans/test_proof_clocks.py` has the expected failure.
 
 **Tests.** `tests/storage/test_clock_leads.py` and `tests/reproductions/test_clock_ahead_falsifies_later_proofs.py`.

@@ -31,6 +31,16 @@ ranches would need a lock that all ranches share. Refusing a stored key would cu
 The lock was the wrong reason to check nothing. A key that is copied by mistake arrives in a later request, and a lookup without a lock finds it. Only entered
 and replaced keys are stored, so a partial index serves that lookup. The refusal tells a farmer that some collar has the key, and not which.
 
-Two cases remain. Overlapping transactions of two ranches do not see each other's keys. An exclusion constraint would stop them, but stored duplicates must
-open, also from backups. And those stored duplicates stay, because only a person can give a collar of protocol 1 or 2 another key; an expected failure in
+Overlapping transactions of two ranches did not see each other's keys. Only the last option was built:
+
+| Option | Verdict |
+|---|---|
+| An exclusion constraint | Stored duplicates must open, also from backups. |
+| One advisory lock | Each import with keys would stop the registrations of every other ranch. |
+| An advisory lock for each key | A large import would exhaust the lock table. |
+| Insert each key's digest into `key_claims`, and delete it again | Chosen. The unique index makes only a transaction with the same key wait, and the table stays empty. |
+
+Writing that also showed that a transfer returned a retired collar to service after checking only its new ranch.
+
+Stored duplicates stay, because only a person can give a collar of protocol 1 or 2 another key; an expected failure in
 `tests/api/test_collar_keys.py` shows that.

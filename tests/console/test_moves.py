@@ -3,6 +3,7 @@
 import datetime
 import re
 
+import pytest
 from playwright.sync_api import expect
 
 from tests.support.browser import (
@@ -46,6 +47,22 @@ def test_verdict_names_the_fence_and_follows_the_confirmations(ranch, page):
     check_screen(page, "unfenced")
     follow_link(page, "Bella")
     expect(page.locator(".notice.bad")).to_contain_text("No fence holds it")
+
+
+@pytest.mark.parametrize("cause", ["release", "undelivered move"])
+def test_a_review_that_warns_of_unfenced_animals_does_not_say_that_all_are_held(ranch, desktop, cause):
+    ranch.move_herd("cows", "Home")
+    ranch.deliver_fences()
+    if cause == "release":
+        ranch.call_api("POST", "/release")
+        ranch.deliver_fences()
+    ranch.move_herd("cows", "Home" if cause == "release" else "River")
+    ranch.sign_in(desktop)
+    start_move(desktop, "cows", "Hill")
+    click_button(desktop, "Review move")
+    expect(desktop.get_by_role("button", name="Send to")).to_be_visible()
+    expect(desktop.get_by_text("The other collars keep the previous fence open")).to_be_visible()
+    expect(desktop.get_by_text("until each animal has walked")).to_have_count(0)
 
 
 def test_handover_shows_both_fences_until_the_animals_have_crossed(ranch, desktop):

@@ -35,3 +35,15 @@ async def test_a_return_with_a_future_time_is_not_stated(farmer, collars):
         ("unknown", None, 10, None),
     ]
     assert "No return was reported" in await fetch_page_text(farmer, animal_id="NZ-0")
+
+
+@pytest.mark.xfail(strict=True, reason="Once the wrong times have passed, the records equal a true silence.")
+async def test_an_escape_with_a_future_time_stays_uncertain_after_that_time(farmer, collars):
+    await report_containment(farmer, collars[0], 10, Containment.CONTAINED)
+    await report_containment(farmer, collars[0], 131, Containment.ESCAPED)
+    query = {"animal_id": "NZ-0", "at": farmer.get_time(11 * MINUTE)}
+    kinds = []
+    for minute in (15, 140):
+        farmer.set_day(minute * MINUTE)
+        kinds.append({incident["kind"] for incident in (await fetch_statement(farmer, **query))["incidents"]})
+    assert kinds == [{"escaped", "unknown"}] * 2

@@ -1,5 +1,7 @@
 """The tokens, destinations and events of earlier releases after the migration."""
 
+import pytest
+
 from cuesta.storage.backups.backup import restore_backup, write_backup
 from cuesta.storage.cooperative.event_stream import EventFilter, list_events
 from cuesta.storage.maintenance.schema import NUMBERED_MIGRATION_IDS, apply_migrations, list_migration_ids
@@ -84,6 +86,16 @@ async def test_upgrade_merges_only_people_with_the_same_name_and_devices(databas
         assert rows == [("Dora",)]
         north, south = await find_tokens(database, b"marc")
         assert north.device_id == south.device_id
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="One person with two devices has equal rows.")
+async def test_upgrade_separates_two_people_who_were_invited_with_one_name(database_url):
+    """In this history, the phone and the laptop in north belong to two people who are both named Ana."""
+    async with open_database(database_url) as database:
+        await create_release_0_4(database)
+        await migrate(database)
+        records = [record for record in await list_tokens(database, "north") if record.name == "Ana"]
+        assert len({record.person_id for record in records}) == 2
 
 
 async def test_upgrade_keeps_a_pending_revocation_until_its_device_is_admitted(database_url):
