@@ -43,7 +43,7 @@ class GroupRanch(Ranch):
         for index, animal in enumerate(self.animals):
             # The backend must send the public key to the first collar.
             animal.collar = Protocol3Collar(animal.dev_eui, animal.key, bytes.fromhex(key) if index else None)
-        self.forger, self.lock = None, threading.Lock()
+        self.stolen_animal, self.forger, self.lock = None, None, threading.Lock()
         self.attack_payloads, self.forged_payloads = [], {}
         self.fragments = defaultdict(dict)
 
@@ -191,7 +191,7 @@ class GroupFarmer(Farmer):
     def steal_collar(self):
         ranch, dev_euis = self.client.ranch, self.list_collars()
         cows = [each for each in ranch.animals[:COW_COUNT] if each.dev_eui in dev_euis]
-        animal = next((each for each in cows[1:] if each.collar.membership), cows[0])
+        animal = ranch.stolen_animal = next((each for each in cows[1:] if each.collar.membership), cows[0])
         if membership := animal.collar.membership:
             generator = self.client.run.create_generator("thief")
             ranch.forger = Forger(animal.dev_eui, animal.key, membership, generator)

@@ -1,12 +1,15 @@
 """Collars that report through either network, and the manager who moves their ranches between the two."""
 
 import time
+import uuid
 
-from tests.promise_check.recorder.client import RanchClient
+from tests.promise_check.recorder.client import RanchClient, repeat_until_decided
 from tests.promise_check.recorder.collars import CollarRunner
+from tests.reproductions.support.responses import send_request
 
 MAX_REJOIN_DELAY_S = 40
 MOVE_TIMEOUT_S = 400
+TOKEN_OVERLAP_S = 10  # A webhook that was sent with the previous token has timed out by then.
 
 
 class RoamingRunner(CollarRunner):
@@ -59,6 +62,36 @@ def move_ranch(client, runners):
         assert client.send_operation("move_end", "PUT", "", {"previous_network_id": None})
         for runner in runners:
             runner.is_ranch_moving = False
+
+
+def replace_tokens(run):
+    """Replace the second network's webhook token, with the steps of docs/operator/networks.md."""
+    deployment, generator = run.deployment, run.create_generator("webhook tokens")
+    server, path = deployment.servers[1], f"/v1/networks/{deployment.servers[1].network_id}/webhook-tokens"
+
+    def call_api(method, path):
+        token, headers = deployment.cluster.admin_token, {"Idempotency-Key": uuid.uuid4().hex}
+        status, response = repeat_until_decided(
+            lambda: send_request(
+                generator.choice(deployment.list_api_urls()), token, method, path, None, headers, 6
+            )
+        )
+        assert status < 300, f"{method} {path}: status {status}: {response}"
+        return response
+
+    while not run.is_settling.wait(generator.uniform(20, 60)):
+        previous_token, token_id = server.token, uuid.uuid4().hex
+        server.token = call_api("POST", path)["webhook_token"]
+        time.sleep(TOKEN_OVERLAP_S)
+        call_api("DELETE", f"{path}/previous")
+        run.write_record("revocation", None, token_id=token_id)
+        for _ in range(10):
+            sent_at, url = time.time(), deployment.cluster.descriptor["webhook_url"]
+            status = send_request(
+                url, previous_token, "POST", "/v1/webhooks/chirpstack?event=status", {}, timeout_s=4
+            )[0]
+            run.write_record("token_use", None, token_id=token_id, sent_at=sent_at, status=status)
+            time.sleep(0.5)
 
 
 def read_move_completion(client):

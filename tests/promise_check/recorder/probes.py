@@ -55,7 +55,7 @@ def list_owners(run):
 
 
 async def lock_ranch(database_url, ranch_id):
-    connection = await open_connection(database_url)
+    connection = await open_connection(f"{database_url}?target_session_attrs=read-write")
     await connection.execute("BEGIN; SET LOCAL idle_in_transaction_session_timeout = 0")
     await connection.execute("SELECT FROM ranches WHERE ranch_id = $1 FOR UPDATE", ranch_id)
     return connection

@@ -15,7 +15,7 @@ from tests.promise_check.recorder.deployment import start_deployment
 from tests.promise_check.recorder.farmer import MAX_SCHEDULE_DELAY_S, Farmer
 from tests.promise_check.recorder.faults import inject_faults
 from tests.promise_check.recorder.groups import GroupFarmer, GroupRanch, MemberRunner, record_group_frames
-from tests.promise_check.recorder.networks import ManagerClient, RoamingRunner, move_ranch
+from tests.promise_check.recorder.networks import ManagerClient, RoamingRunner, move_ranch, replace_tokens
 from tests.promise_check.recorder.probes import ProbeRanch
 from tests.promise_check.recorder.readers import follow_view, poll_events, poll_status, stream_events
 from tests.promise_check.recorder.revocation import revoke_tokens
@@ -66,6 +66,7 @@ def run_phases(run, options):
         threads.append(start_farmed_ranch(run, index))
     for index in range(4):
         threads += start_roaming_ranch(run, index)
+    threads.append(run.start_thread(replace_tokens, run))
     run.probes += [ProbeRanch(run, server) for server in run.deployment.servers]
     clients = run.clients
     releaser, trader = AreaReleaser(run), CollarTrader(run)
@@ -76,7 +77,7 @@ def run_phases(run, options):
     for thread in threads:
         thread.join()
     time.sleep(SETTLING_DURATION_S)
-    wait_until(lambda: all(map(is_ranch_synced, group_clients)), GROUP_SETTLING_TIMEOUT_S, interval_s=5)
+    wait_until(lambda: all(map(is_ranch_settled, group_clients)), GROUP_SETTLING_TIMEOUT_S, interval_s=5)
     run.are_collars_stopped.set()
     record_group_frames(run)
     for client in clients:
@@ -155,7 +156,11 @@ def start_group_ranches(run, ranch_count):
     return clients
 
 
-def is_ranch_synced(client):
+def is_ranch_settled(client):
+    """A stolen member is told to leave only when its gateway has had no fence to send for a minute."""
+    stolen_animal = client.ranch.stolen_animal
+    if stolen_animal and stolen_animal.collar.membership:
+        return False
     return all(item["status"] == "synced" for item in client.list_all_items("/collars"))
 
 

@@ -100,6 +100,10 @@ def is_entering_fence(history, dev_eui, read, item):
 
 def check_shown_returns(history):
     """ST9: without losses or reordering, an accepted return ends the escape."""
+    # Before protocol 3, a return after a rejoin needs a further report (docs/reference/time.md).
+    first_move_at = min((each["time"] for each in history.records["network_operation"]), default=math.inf)
     for dev_eui in () if history.setup["is_lossy"] else history.setup["members"]:
+        is_protocol_3 = any("status" in report for report in history.reports[dev_eui])
         for read, item in select_reads_after(history, dev_eui, INSIDE_CONTAINMENTS, ("escaped",)):
-            yield item["containment"] != "escaped", f"collar {dev_eui} at {read['time']}"
+            if is_protocol_3 or read["time"] < first_move_at:
+                yield item["containment"] != "escaped", f"collar {dev_eui} at {read['time']}"
