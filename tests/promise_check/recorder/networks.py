@@ -5,6 +5,7 @@ import uuid
 
 from tests.promise_check.recorder.client import RanchClient, repeat_until_decided
 from tests.promise_check.recorder.collars import CollarRunner
+from tests.promise_check.recorder.network_servers import ChirpStackServer
 from tests.reproductions.support.responses import send_request
 
 MAX_REJOIN_DELAY_S = 40
@@ -85,11 +86,10 @@ def replace_tokens(run):
         time.sleep(TOKEN_OVERLAP_S)
         call_api("DELETE", f"{path}/previous")
         run.write_record("revocation", None, token_id=token_id)
+        runner, revoked_server = run.probes[1].runner, ChirpStackServer(server.mock, None, previous_token)
         for _ in range(10):
-            sent_at, url = time.time(), deployment.cluster.descriptor["webhook_url"]
-            status = send_request(
-                url, previous_token, "POST", "/v1/webhooks/chirpstack?event=status", {}, timeout_s=4
-            )[0]
+            sent_at, webhook = time.time(), server.encode_uplink(runner.sent_uplinks[0][1])
+            status = runner.post_webhook(revoked_server, *webhook)
             run.write_record("token_use", None, token_id=token_id, sent_at=sent_at, status=status)
             time.sleep(0.5)
 

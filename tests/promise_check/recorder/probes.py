@@ -17,10 +17,11 @@ STABLE_PLACEMENT_S = 20  # A node that has returned from the previous fault has 
 class ProbeRanch:
     def __init__(self, run, server):
         ranch = Ranch(run.deployment.cluster, (3,), network_id=server.network_id)
-        self.run, self.client = run, RanchClient(run, ranch, f"probe {server.network_id}")
+        self.client = RanchClient(run, ranch, f"probe {server.network_id}")
         [self.animal] = ranch.animals
         collar_client = RanchClient(run, ranch, f"probe collar {server.network_id}")
-        run.start_thread(CollarRunner(collar_client, self.animal, False, server).run_collar)
+        self.runner = CollarRunner(collar_client, self.animal, False, server)
+        run.start_thread(self.runner.run_collar)
         self.edit_count = 0
 
     def wait_until_enforced(self, geometry):

@@ -56,6 +56,12 @@ def check_proof_collars(history):
         )
 
 
+def is_in_one_period(history, report):
+    """A proof omits a receipt that arrives after the collar has changed its herd (docs/reference/proof.md)."""
+    states = history.list_possible_states(report["time"], report["accepted_at"])
+    return len({state.members.get(report["dev_eui"]) for state in states}) == 1
+
+
 def check_proof_receipts(history):
     """PRF1: a proof has each accepted receipt, and none that the collar did not send."""
     for proof in history.records["proof"]:
@@ -67,7 +73,10 @@ def check_proof_receipts(history):
         }
         sent = {tuple(receipt) for each in history.reports[dev_eui] for receipt in each["receipts"]}
         accepted = {
-            tuple(receipt) for each in history.list_accepted_reports(dev_eui) for receipt in each["receipts"]
+            tuple(receipt)
+            for each in history.list_accepted_reports(dev_eui)
+            for receipt in each["receipts"]
+            if is_in_one_period(history, each)
         }
         yield (
             accepted <= stated <= sent,
