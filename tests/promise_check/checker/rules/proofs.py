@@ -57,7 +57,7 @@ def check_proof_collars(history):
 
 
 def is_in_one_period(history, report):
-    """A proof omits a receipt that arrives after the collar has changed its herd (docs/reference/proof.md)."""
+    """A proof omits a receipt that arrives after its collar changed herds (docs/reference/proof.md)."""
     states = history.list_possible_states(report["time"], report["accepted_at"])
     return len({state.members.get(report["dev_eui"]) for state in states}) == 1
 

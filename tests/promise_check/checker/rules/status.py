@@ -77,14 +77,22 @@ def check_desired_versions(history):
                         yield item["desired_version"] >= version, f"collar {dev_eui} at {read['time']}"
 
 
-def is_time_of_report(time, report):
+def is_late_arrival(time, report):
     """A webhook whose timestamp is over 5 s old has the time of its arrival (docs/reference/time.md)."""
     is_late = report["time"] + MAX_TIMESTAMP_AGE_S - TIME_TOLERANCE_S <= time <= report["accepted_at"]
-    is_arrival = any(
+    return is_late and any(
         post["sent_at"] <= time <= post["time"] + (0 if post["status"] == 204 else MAX_FAULT_DELAY_S)
         for post in report["posts"]
     )
-    return abs(report["time"] - time) <= TIME_TOLERANCE_S or (is_late and is_arrival)
+
+
+def is_time_of_report(time, report, reports):
+    """A collar's times never fall, so a timely report that follows a late one can have that one's time."""
+    delay_s = time - report["time"]
+    if abs(delay_s) <= TIME_TOLERANCE_S or is_late_arrival(time, report):
+        return True
+    earlier_reports = (each for each in reports if each["time"] < report["time"])
+    return 0 < delay_s <= MAX_TIMESTAMP_AGE_S and any(is_late_arrival(time, each) for each in earlier_reports)
 
 
 def check_shown_positions(history):
@@ -95,7 +103,8 @@ def check_shown_positions(history):
             {(each["position_at"], *convert_position(each["position"])) for each in items}
         ):
             is_reported = any(
-                report["position"] == position and is_time_of_report(parse_time(shown_at), report)
+                report["position"] == position
+                and is_time_of_report(parse_time(shown_at), report, history.reports[dev_eui])
                 for report in history.reports[dev_eui]
             )
             yield is_reported, f"collar {dev_eui}: {position} at {shown_at}"
