@@ -59,6 +59,20 @@ its sessions. These are single runs of `tests/system/scenarios/network_move.toml
 | The Things Stack | 9.0 min | 57 min | 6.0 min |
 | ChirpStack | 9.0 min | 87 min | 9.5 min |
 
+### The MAC commands of The Things Stack on a shared gateway
+
+No event reports them, and on a shared gateway the server's own duty cycle does not protect the other network's frames.
+
+| Option | Why not |
+|---|---|
+| Read each device's downlink counter, as behind ChirpStack | A request for each uplink, under the server's rate limit. It has no frame log, so each frame would count at its worst on every gateway. |
+| Charge the increases of the gateway's statistics | They are a sliding hour, so expired frames hide new ones. |
+| Count the statistics' total beside the ledger | Chosen. One request for each shared gateway every 10 s, and nothing to store, because each node reads it. |
+
+The total includes the backend's fragments, so they count twice. They were already charged to every gateway that heard the collar, in both windows. The server
+updates the total at most every 30 s, and restarts it when the gateway reconnects, so each connection's last total is kept for an hour. On The Things Stack 3.36.2, the
+total matched a join accept and the following MAC commands within the test's 10%.
+
 ### A cut link moves no ranch
 
 With one network, a node that alone cannot reach the server still hands over its ranches. With several, that would move other
@@ -116,6 +130,7 @@ A [later run](timed-multicast.md#with-the-final-wire-format) there confirmed all
 - I expected ChirpStack to fall back to RX2 under the dwell time. The model, which follows its source, discards an item that
   exceeds RX1's 11 bytes, and no collar at SF10 got a fence. The settings now require `rx_window = 2`.
 - Counting the collars outside their region on request scanned the ranch for every view of it. It is now a set.
+- A restarted ingress answered 401 to the tokens of stored networks until a node had listed them. It now answers 503 until then.
 - A new webhook token first replaced the network's clients, and failed their requests in flight.
 
 ## Not solved

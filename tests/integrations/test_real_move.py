@@ -55,13 +55,14 @@ class Server:
         host, port = options["--gateway-address"].rsplit(":", 1)
         self._gateway_address = host, int(port)
 
-    async def connect(self, stack, inventory, webhook_url, token):
+    async def connect(self, stack, inventory, webhook_url=None, token=None):
         dialect = self.access.dialect
         provision = provision_tts if dialect == "tts" else provision_chirpstack
         scenario = Scenario("move", network_server=NetworkServerSettings(dialect.value, rx1_delay_s=5))
         application_id = await provision(stack, self.access, self._owner, scenario, inventory)
-        async with open_application(self.access, application_id) as application:
-            await application.register_webhook(f"{webhook_url}/v1/webhooks/{dialect}/ranch", token)
+        if webhook_url:
+            async with open_application(self.access, application_id) as application:
+                await application.register_webhook(f"{webhook_url}/v1/webhooks/{dialect}/ranch", token)
         connection = connect_forwarder(inventory.gateway_euis["hill"], self._gateway_address)
         self.forwarder = await stack.enter_async_context(connection)
 
@@ -72,6 +73,8 @@ class RadioCollar:
         self.key = secrets.token_bytes(16)
         self.firmware = (Collar, Protocol3Collar)[index % 2](self.identity.dev_eui, self.key)
         self.fragment_sources = []  # This has the dialect that delivered each fragment.
+        self.downlinks = []
+        self.downlink_at = -math.inf
         self._index = index
 
     def join_server(self, server):
@@ -81,15 +84,19 @@ class RadioCollar:
     async def send_uplinks(self):
         await asyncio.sleep(self._index * UPLINK_INTERVAL_S / COLLAR_COUNT)
         for frequency_hz in itertools.cycle(EU868.uplink_frequencies_hz[:3]):
-            self._send_uplink(self._server, self._mac, Channel(frequency_hz, DataRate(7)))
+            self.send_uplink(Channel(frequency_hz, DataRate(7)))
             await asyncio.sleep(UPLINK_INTERVAL_S)
 
-    def _send_uplink(self, server, mac, channel):
+    def send_uplink(self, channel):
+        server, mac = self._server, self._mac
+
         def build_payload(_max_bytes):
             payload = self.firmware.build_report(CENTER, 90)
             return ApplicationPayload(self.firmware.report_port, payload)
 
         def handle_downlink(request):
+            self.downlinks.append(request)
+            self.downlink_at = time.monotonic()
             if (payload := mac.receive_downlink(request.frame)) and payload.port == PORT:
                 self.fragment_sources.append(server.access.dialect)
                 self.firmware.receive_downlink(payload.data, time.time())

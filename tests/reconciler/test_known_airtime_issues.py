@@ -53,7 +53,7 @@ def test_a_fence_waits_for_answers_to_uplinks_whose_webhooks_have_just_been_lost
 
 
 def test_a_fence_waits_for_the_mac_commands_of_a_things_stack_that_enforces_no_duty_cycle():
-    """P7, as on a gateway that two networks share. In the control, ChirpStack's counters show the answers."""
+    """P7: no statistics of a shared gateway have them yet. In the control, ChirpStack has counters."""
     driver = Driver(Assignment(1, create_paddock(1)), network_server="chirpstack" if IS_CONTROL else "tts")
     answer_count = 13
     for _ in range(answer_count):

@@ -36,6 +36,7 @@ class FakeTts:
             "RIGHT_APPLICATION_TRAFFIC_READ",
             "RIGHT_APPLICATION_TRAFFIC_DOWN_WRITE",
         ]
+        self.connection_statistics = None
         self.gateway_rights = ["RIGHT_GATEWAY_INFO"]
 
     def add_device(self, dev_eui, attributes):
@@ -83,6 +84,7 @@ class FakeTts:
             "/api/v3/applications/collars/rights": {"rights": self.application_rights},
             "/api/v3/as/applications/collars/link": {"skip_payload_crypto": self.skips_payload_crypto},
             "/api/v3/gateways": {"gateways": self.gateways},
+            "/api/v3/gs/gateways/tts-mast/connection/stats": self.connection_statistics,
             "/api/v3/gateways/tts-mast": {"name": "Hill mast"},
             "/api/v3/gateways/tts-mast/rights": {"rights": self.gateway_rights},
         }.get(path):

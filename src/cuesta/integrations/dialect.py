@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 
 from cuesta.integrations.errors import NetworkServerError
 from cuesta.lorawan.events import NetworkEvent, QueueUpdate, UplinkPreview
-from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour, GatewayLog
+from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour, GatewayLog, GatewayTotals
 
 # A parser takes the request body, Content-Type header and query string as ASGI supplies them. It raises
 # WebhookError for an invalid webhook.
@@ -32,6 +32,12 @@ class QueueApi(Protocol):
         """Raise QueueOccupiedError if the server detects that it has an item of the backend already."""
 
     async def aclose(self) -> None: ...
+
+
+class TotalsApi(Protocol):
+    """Only the adapter of The Things Stack has this API."""
+
+    async def fetch_gateway_totals(self, gateway_id: str) -> GatewayTotals: ...
 
 
 class RecordsApi(Protocol):

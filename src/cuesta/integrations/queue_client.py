@@ -13,6 +13,7 @@ from cuesta.integrations.dialect import (
     Dialect,
     QueueApi,
     RecordsApi,
+    TotalsApi,
     load_adapter,
     validate_api_key,
     validate_base_url,
@@ -26,7 +27,7 @@ from cuesta.integrations.errors import (
 )
 from cuesta.integrations.ranch_urls import RanchUrls
 from cuesta.lorawan.events import QueueUpdate
-from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour, GatewayLog
+from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour, GatewayLog, GatewayTotals
 
 # This many consecutive failures open a circuit breaker. The threshold is above 1, because rate limits can
 # apply per device.
@@ -169,6 +170,10 @@ class QueueClient:
     async def fetch_gateway_use(self, ranch_id: str, gateway_id: str, dev_eui: str) -> bool:
         api = cast(RecordsApi, self._get_server(ranch_id, purpose="records").api)
         return await api.fetch_gateway_use(gateway_id, dev_eui)
+
+    async def fetch_gateway_totals(self, ranch_id: str, gateway_id: str) -> GatewayTotals:
+        api = cast(TotalsApi, self._get_server(ranch_id, purpose="records").api)
+        return await api.fetch_gateway_totals(gateway_id)
 
     def _get_server(self, ranch_id: str, purpose: str = "queues") -> _Server:
         url = self._urls.get_url(ranch_id)

@@ -88,6 +88,20 @@ class GatewayLog(Struct, frozen=True):
     lag_s: float = 0.0  # A read that had ended this much earlier could have returned the same entries.
 
 
+class GatewayTotals(Struct, frozen=True):
+    """The airtime that a server has scheduled on a gateway in the last hour, during one connection of it."""
+
+    connection_id: str
+    airtimes_s: dict[tuple[int, int], float]  # The key is the lowest and the highest frequency, in Hz.
+
+    def sum_airtime_s(self, sub_band: SubBand) -> float:
+        return sum(
+            airtime_s
+            for (min_hz, max_hz), airtime_s in self.airtimes_s.items()
+            if min_hz < sub_band.max_frequency_hz and sub_band.min_frequency_hz < max_hz
+        )
+
+
 class GatewayHour(Struct, frozen=True):
     """The frames that a gateway has counted in one clock hour."""
 

@@ -18,7 +18,9 @@ from cuesta.integrations.errors import (
 )
 from cuesta.integrations.tts.api import DOWNLINK_PRIORITY, TtsApi, validate_identifier
 from cuesta.integrations.tts.correlation import format_correlation_id
+from cuesta.lorawan.duty_cycle import HOUR_S
 from cuesta.lorawan.events import QueueUpdate
+from cuesta.lorawan.server_records import GatewayTotals
 
 # A stalled server or proxy executes the requests that it holds in any order, within this time of resuming.
 SETTLING_TIME_S = 0.5
@@ -30,6 +32,17 @@ class _Item(msgspec.Struct):
 
 class _Queue(msgspec.Struct):
     downlinks: list[_Item] = []
+
+
+class _SubBand(msgspec.Struct):
+    min_frequency: int = 0
+    max_frequency: int = 0
+    downlink_utilization: float = 0.0  # This is the fraction of the last hour.
+
+
+class _ConnectionStatistics(msgspec.Struct):
+    connected_at: str
+    sub_bands: list[_SubBand] = []
 
 
 def _build_path(queue_address: str) -> str:
@@ -93,6 +106,21 @@ class TtsQueueApi:
             self._unanswered_addresses.add(update.queue_address)
             self._settled_at = inf
             raise
+
+    async def fetch_gateway_totals(self, gateway_id: str) -> GatewayTotals:
+        """Raise NotFoundError if the gateway is not connected."""
+        path = f"gs/gateways/{validate_identifier(gateway_id)}/connection/stats"
+        try:  # The frequencies are strings.
+            statistics = msgspec.convert(
+                await self._api.fetch_json(path), _ConnectionStatistics, strict=False
+            )
+        except ValueError as error:
+            raise NetworkServerError(f"{path} is not a gateway's statistics: {error}") from None
+        airtimes_s = {
+            (each.min_frequency, each.max_frequency): each.downlink_utilization * HOUR_S
+            for each in statistics.sub_bands
+        }
+        return GatewayTotals(statistics.connected_at, airtimes_s)
 
     async def aclose(self) -> None:
         await self._api.aclose()

@@ -10,6 +10,7 @@ from cuesta.integrations.dialect import Dialect
 from cuesta.integrations.errors import (
     NetworkServerError,
     NetworkServerUnavailableError,
+    NotFoundError,
     QueueOccupiedError,
     RateLimitedError,
     ServiceRefusedError,
@@ -17,7 +18,7 @@ from cuesta.integrations.errors import (
 from cuesta.integrations.reachability import ServerProbe
 from cuesta.lorawan.events import QueueUpdate
 from cuesta.lorawan.multicast import MulticastFrame
-from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour, GatewayLog
+from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour, GatewayLog, GatewayTotals
 from cuesta.node.networks.clients import NetworkClients
 from cuesta.node.networks.rate_limits import RateLimits
 from cuesta.node.networks.relay import Relay, RequestResult, ServerKey
@@ -188,6 +189,17 @@ class NetworkServer:
             queues, local_id = self._clients.locate_gateway(gateway_id)
             return await queues.fetch_gateway_use(ranch_id, local_id, dev_eui)
         except NetworkServerError:
+            return None
+
+    async def fetch_gateway_totals(
+        self, network_id: str, ranch_id: str, local_id: str
+    ) -> GatewayTotals | None:
+        """Return None if they cannot be read. A gateway that is not connected is no failure."""
+        try:
+            return await self._clients.get_queue_client(network_id).fetch_gateway_totals(ranch_id, local_id)
+        except NetworkServerError as error:
+            if not isinstance(error, NotFoundError):
+                self._tasks.record_failure("fetch_gateway_totals", error, network_id=network_id)
             return None
 
     async def aclose(self) -> None:

@@ -4,7 +4,7 @@ import time
 
 from cuesta.domain.clock import Clock
 from cuesta.node.delivery.network_server import NetworkServer
-from cuesta.node.gateways import leases, links, measurements, reserve, senders
+from cuesta.node.gateways import leases, links, measurements, reserve, senders, shared_gateways
 from cuesta.node.gateways.counter_reads import OVERDUE_READ_INTERVAL_S, CounterReads
 from cuesta.node.gateways.followed_logs import FollowedLogs
 from cuesta.node.membership.coordinator import Coordinator
@@ -33,6 +33,7 @@ class GatewayMaintenance:
         self.counter_reads = CounterReads(ranches, server, tasks, clock)
         self._links = links.GatewayLinks(database, ranches, coordinator, clock)
         self._followed_logs = FollowedLogs(ranches, server, tasks, clock)
+        self._shared_gateways = shared_gateways.SharedGateways(ranches, server, clock)
         self._database = database
         self._ranches = ranches
         self._server = server
@@ -59,6 +60,7 @@ class GatewayMaintenance:
         if self._ranches.gateway_table.is_leased and not self._are_measurements_started:
             self._are_measurements_started = True
             self._tasks.start_periodic(self._read_overdue_devices, OVERDUE_READ_INTERVAL_S)
+            self._tasks.start_periodic(self._shared_gateways.read_statistics, shared_gateways.READ_INTERVAL_S)
             self._tasks.start_periodic(self._look_up_senders, senders.LOOKUP_INTERVAL_S)
             self._tasks.start_periodic(self._measure_airtime, measurements.MEASUREMENT_INTERVAL_S)
             self._tasks.start_periodic(

@@ -40,6 +40,7 @@ _MAX_UNLOGGED_FRACTION = 0.25
 _MIN_LOG_INTERVAL_S = 90.0  # This applies while the assumptions alone make an account busy.
 _RELEASE_LOG_INTERVAL_S = 10.0
 _RELEASE_DURATION_S = 340.0  # A collar that still needs its release reports again within this time.
+_NO_CHARGES = Charges()
 
 
 class AirtimeAccount:
@@ -61,6 +62,8 @@ class AirtimeAccount:
         self.paid_from_reserve = Charges()
         # The possible answers to uplinks whose counter read is due within seconds.
         self.unread = Charges()
+        # This is what The Things Stack has sent on a shared gateway. Each node reads it, and replaces it.
+        self.server_totals = _NO_CHARGES
         self.assumptions = Assumptions(self.allowance_s, self._list_spent_charges)
         # The airtimes of the latest paid and unpaid reservations.
         self.paid_airtime_s = self.unpaid_airtime_s = 0.0
@@ -84,10 +87,12 @@ class AirtimeAccount:
     def get_used_s(self, now: float) -> float:
         """Remove no expired charge, so that `now` may be from a wrong clock."""
         used_s = self.own.peek_total_s(now) + self.others.peek_total_s(now) + self.unread.peek_total_s(now)
-        return used_s + self.assumptions.compute_airtime_s(now)
+        return used_s + self.server_totals.peek_total_s(now) + self.assumptions.compute_airtime_s(now)
 
     def get_free_s(self, now: float, is_release: bool = False) -> float:
-        used_s = self.own.get_total_s(now) + self.others.get_total_s(now)
+        used_s = (
+            self.own.get_total_s(now) + self.others.get_total_s(now) + self.server_totals.get_total_s(now)
+        )
         unread_s = self.unread.get_total_s(now)
         return self._limit_s - used_s - self.assumptions.compute_total_s(now, unread_s, is_release)
 
