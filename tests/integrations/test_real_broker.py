@@ -17,7 +17,7 @@ async def test_the_monitor_has_each_mac_command_and_trusts_the_gateway_after_two
     server, collars = Server("chirpstack"), [RadioCollar(0), RadioCollar(0)]
     dialect, url, key, broker_url = server.access
     gateway_id, name = "02" + secrets.token_hex(7), f"cuesta-sim-{secrets.token_hex(4)}"
-    inventory = Inventory(name, [each.identity for each in collars], {"hill": gateway_id.upper()}, [])
+    inventory = Inventory(name, [collar.identity for collar in collars], {"hill": gateway_id.upper()}, [])
     lost_ids, results = [], set()
     monitor, client = BrokerMonitor(broker_url, lost_ids.append), QueueClient(dialect, url, {}, key, 10)
     async with contextlib.AsyncExitStack() as stack, contextlib.aclosing(client):

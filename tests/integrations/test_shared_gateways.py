@@ -58,7 +58,7 @@ async def test_the_servers_total_is_charged_through_reconnections_and_failed_rea
         ]:
             clock.get_time.return_value = now
             await shared.read_statistics()
-            used_s = [gateway.get_account(each).get_used_s(now) for each in EU868.sub_bands]
+            used_s = [gateway.get_account(band).get_used_s(now) for band in EU868.sub_bands]
             assert sum(used_s) == gateway.get_account(SUB_BAND).get_used_s(now) == pytest.approx(expected_s)
             assert gateway.get_account(SUB_BAND).has_room(2.8, now, is_release=True) == (expected_s < 31)
     tasks.record_failure.assert_called_once()
@@ -77,8 +77,8 @@ async def test_the_real_servers_totals_have_its_join_accept_and_its_mac_commands
             await asyncio.sleep(8)
         assert len(collar.downlinks) > 1
         expected_s = sum(
-            compute_downlink_airtime_s(len(each.frame) - 13, each.channel.data_rate)
-            for each in collar.downlinks
+            compute_downlink_airtime_s(len(downlink.frame) - 13, downlink.channel.data_rate)
+            for downlink in collar.downlinks
         )
 
         async def has_all_frames():

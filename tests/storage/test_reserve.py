@@ -109,7 +109,7 @@ async def test_concurrent_grants_of_both_scopes_overcommit_no_gateway(database):
         *(renew_shares(database, uuid4(), scopes, 0.02, 0.04, 60) for scopes in scope_lists)
     )
     for gateway_id in "ab":
-        assert 0.039 < sum(each.get(gateway_id, each.get(None, 0)) for each in grants) <= 0.04
+        assert 0.039 < sum(grant.get(gateway_id, grant.get(None, 0)) for grant in grants) <= 0.04
 
 
 async def test_only_expired_shares_are_deleted(database):
@@ -154,7 +154,7 @@ async def test_all_nodes_of_three_million_collars_get_their_shares_after_a_crash
                 for gateway_id in gateway_ids_by_ranch[str(ranch_index)]:
                     fractions[gateway_id].append(node.get_fraction(gateway_id) / RESERVE_FRACTION)
     assert len(fractions) == GATEWAY_COUNT
-    assert {tuple(round(each, 6) for each in shares) for shares in fractions.values()} == {
+    assert {tuple(round(share, 6) for share in shares) for shares in fractions.values()} == {
         (0.25, 0.25, 0.25, 0.125)
     }
 

@@ -159,7 +159,7 @@ class BrokerMonitor:
                     del self._gateways_by_topic[topic]
             elif gateway.complete_until < now:  # It may never report the statistics that empty this list.
                 gateway.uncounted_times = [
-                    each for each in gateway.uncounted_times if each > now - _IDLE_TIMEOUT_S
+                    sent_at for sent_at in gateway.uncounted_times if sent_at > now - _IDLE_TIMEOUT_S
                 ]
 
     def _handle_message(self, topic: bytes, payload: bytes) -> None:
@@ -190,7 +190,9 @@ class BrokerMonitor:
             self._distrust_gateway(gateway)
         else:
             gateway.complete_until = self._complete_until = now + _STATISTICS_TIMEOUT_S
-        gateway.uncounted_times = [each for each in times[frame_count:] if each > now - _MAX_COMMAND_LEAD_S]
+        gateway.uncounted_times = [
+            sent_at for sent_at in times[frame_count:] if sent_at > now - _MAX_COMMAND_LEAD_S
+        ]
 
     def _distrust_gateway(self, gateway: _Gateway) -> None:
         now = time.monotonic()

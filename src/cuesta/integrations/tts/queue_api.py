@@ -117,8 +117,8 @@ class TtsQueueApi:
         except ValueError as error:
             raise NetworkServerError(f"{path} is not a gateway's statistics: {error}") from None
         airtimes_s = {
-            (each.min_frequency, each.max_frequency): each.downlink_utilization * HOUR_S
-            for each in statistics.sub_bands
+            (band.min_frequency, band.max_frequency): band.downlink_utilization * HOUR_S
+            for band in statistics.sub_bands
         }
         return GatewayTotals(statistics.connected_at, airtimes_s)
 

@@ -62,9 +62,9 @@ class BrokerReports:
         await monitor.wait_for_commands()
         now = self._clock.get_time(ranch_id)
         return [
-            each
-            for each in dev_euis
-            if not downlinks.clear_unanswered(each, is_unanswered, requested_at, now)
+            dev_eui
+            for dev_eui in dev_euis
+            if not downlinks.clear_unanswered(dev_eui, is_unanswered, requested_at, now)
         ]
 
     def _get_monitor(self, network: Network, ranch_id: str) -> "BrokerMonitor | None":

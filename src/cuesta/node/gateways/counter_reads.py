@@ -85,12 +85,12 @@ class CounterReads:
         )
 
     def _list_downlinks(self) -> list[tuple[str, OtherDownlinks]]:
-        """List those whose counters this node reads, each with its ranch id."""
+        """List those whose counters this node reads, ranch with its ranch id."""
         owners = [
-            (each.ranch_id, server.other_downlinks)
-            for each in self._ranches.list_all()
-            if each.is_active
-            for server in each.reconciler.servers
+            (ranch.ranch_id, server.other_downlinks)
+            for ranch in self._ranches.list_all()
+            if ranch.is_active
+            for server in ranch.reconciler.servers
         ]
         return [
             (ranch_id, downlinks)
