@@ -65,6 +65,8 @@ Each gain is read from the statements that only that change affects.
 | `ranches.queue_bound` spares the count of the queue while the edit certainly fits | 0.3 ms; 52 ms in the large ranch |
 | Herds record their last revision, so a load reads only those herds, and no groups | 55 ms in the large ranch |
 | A load builds one template for collars that are alike, and looks for superseded versions only if the cohort has one | 3.7 ms on the primary; for the release of 55,000, 2.6 s became 0.5 s |
+| A release builds its warnings once, writes its announcements with its other rows, and finds whole groups without an index of all collars | Together about 0.08 s of the worker's 0.65 for 55,000 collars, in concurrent dry runs |
+| A database that was never restored is not searched for lost versions | 46 ms under `cProfile`; not timed alone |
 | Saving a paddock assesses only the herds that have a move into it | 1,461 ms to 54 in the large ranch |
 
 The scope of a load is opt-in: only an edit that is its transaction's sole change extends `herd_edits_until`. Any other writer, including
@@ -77,6 +79,9 @@ a future one, gets the scan of the whole ranch. The queue's bound likewise only 
 | An index on `collars.revision`, or a partial one on `queued_at` | Every edit and receipt would stop being a heap-only update. |
 | Drafting under the ranch's lock, without a read before it | It saves one barrier, but a large map would be loaded while a release waits. |
 | Reading a draft's inputs without a barrier | A former primary could supply an outdated paddock to a write on the new one. |
+| One scan of a released ranch instead of one for each herd | Through an index, listing the members took 79 to 91 ms against 93 to 109, and finding the unsettled ones 109 to 119 against 86 to 89. |
+| More `work_mem` for the sort of a release's update; an equality join for it | 389 to 423 and 348 to 373 ms, against 415 to 498. The join would leave the order of the locks to the planner. |
+| Updating the collars while a thread assesses the release | It would save about 0.12 s, and lock the active collars before the retired ones. |
 | A standby that loads only now and then | A ranch has an edit every few minutes, so no two loads would merge. |
 
 ## Wrong guesses
@@ -96,7 +101,10 @@ The primary visits each collar five times: for the sample of positions, the hold
 The next step would be to run the load once, inside the edit's transaction, and to send its rows with the notification. That saves one
 load, two transactions and two barriers, or about 6 ms. Even then, 20 ms needs an idle machine.
 
-A release within 1 s needs an assessment that does not read each collar's contact, or an update that does not rewrite each collar's row.
+The benchmark puts all herds on the same land, so each edit also finds 32 overlapping fences. That costs about 2.5 ms, which a real edit would mostly not pay.
+
+A release of 55,000 collars that took 1.15 s spent 0.47 s in the worker's Python, with no part above 0.07 s. PostgreSQL visits each collar three times: 0.1 s for the members, 0.09 s for the unsettled
+ones, and 0.31 to 0.45 s for the update. An update of the same rows by a sequential scan takes 0.19 s. So a release within 1 s needs a desired version that is stored only with the cohort.
 
 These still cost the whole ranch: a scheduled move that becomes due, which locks all of its collars; the load after any change that is not
 an edit; an edit while the queue is nearly full; saving a hazard; and an edit of a collar that was never heard, in a fleet that has

@@ -80,6 +80,18 @@ The kernel needs Linux 6.1, and its setting `never` is respected.
 | The node sleeps from the end of a batch until the next | 256 and 280 µs against the same |
 | Prefetching a collar's fields with `structs.astuple`, for each uplink or for a batch | 28.8 µs against 27.8 |
 | Huge pages in the ingress | 115 and 127 µs against 112 and 118 |
+| Each node pinned to a CPU, so that it keeps that CPU's caches | Node 255 µs against 262, but the unchanged load generator also had 257 against 272. One concurrent pair on an idle machine, with 200,000 collars on two nodes. |
+
+A second profile, with `py-spy` at a51e839b, looked for work to remove, and found none above 4% of a node. These were not built:
+
+| Candidate | Its whole cost | Why not |
+|---|---|---|
+| The arrays of routine contacts as text, because asyncpg tests each element against abstract classes | 4% of a node | The primary would parse them instead. |
+| The short path after a lost or shed uplink | The full path costs twice as much, and the benchmark loses no frame. | A gap can hide an escape, so the report is logged as a possible return. |
+| Fewer wrappers between a batch and the reconciler | 12% of a node, in parts of at most 1.3% | The parts are the first reads of the ranch's objects, which the reconciler would then pay for. |
+
+A `SIGPROF` sampler in the same node took a third of the expected samples, and gave 13% to a function that `py-spy` puts at 0.7%. Python runs the handler only at the
+next bytecode, so time in C goes to whichever Python code follows it.
 
 ## Protocol 3
 
