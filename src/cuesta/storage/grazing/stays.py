@@ -24,9 +24,9 @@ _SELECT_VERSIONS = f"""
     WHERE ranch_id = $1 AND withdrawn_at = 'Infinity' AND coalesce(activate_at, 0) <= $2::float8
 """
 _SELECT_EDITS = """
-    SELECT fence, paddock_id, paddock_name, kind, array_agg(edit_id) FROM unnest($1::text[]) AS ids (id),
-        LATERAL (SELECT * FROM edits WHERE edit_id = id OFFSET 0) AS edit
-    GROUP BY 1, 2, 3, 4
+    SELECT fence, paddock_id, paddock_name, kind, CASE kind WHEN 'undo' THEN saved_at END, array_agg(edit_id)
+    FROM unnest($1::text[]) AS ids (id), LATERAL (SELECT * FROM edits WHERE edit_id = id OFFSET 0) AS edit
+    GROUP BY 1, 2, 3, 4, 5
 """
 _SELECT_UNRECEIVED_VERSIONS = """
     SELECT * FROM unnest($1::text[], $2::integer[]) AS v (cohort_id, version) WHERE NOT EXISTS (
@@ -51,6 +51,12 @@ class _Step(NamedTuple):
     version: int
     land: Land
     kind: str
+    undone_at: float | None  # The time at which the edit was saved, if it is an undo
+
+    @property
+    def is_undo(self) -> bool:
+        """A collar can also get an undo's edit later, as when its pen ends."""
+        return self.undone_at is not None and self.due_from <= self.undone_at
 
 
 async def fetch_stays(ranch: RanchSnapshot, end: float) -> list[Stay]:
@@ -88,8 +94,8 @@ async def _derive_stays(ranch: RanchSnapshot, span: Span) -> list[Stay]:
 def _build_timelines(version_rows: Sequence[Record], edit_rows: Sequence[Record]) -> dict[str, list[_Step]]:
     """Return the versions that became due in each cohort, in time order."""
     contents = {
-        edit_id: (Land(fence, paddock_id, name, kind == "transit"), kind)
-        for fence, paddock_id, name, kind, edit_ids in edit_rows
+        edit_id: (Land(fence, paddock_id, name, kind == "transit"), kind, undone_at)
+        for fence, paddock_id, name, kind, undone_at, edit_ids in edit_rows
         for edit_id in edit_ids
     }
     versions = defaultdict(list)
@@ -113,7 +119,7 @@ def _list_undone_versions(steps: Sequence[_Step]) -> list[int]:
     return [
         step.version
         for previous_fence, step, following in zip(previous_fences, steps, steps[1:], strict=False)
-        if following.kind == "undo"
+        if following.is_undo
         and step.kind != "release"
         and step.land.fence != following.land.fence == previous_fence
     ]
