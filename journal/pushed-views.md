@@ -118,3 +118,41 @@ so they reconnect 130 times a second, which is probably most of the rest.
 - A failing tick went unnoticed by the browser tests, because each console reconnected and showed the right state. Only the benchmark's median
   of 2.8 s showed it. The tests of `tests/api/test_views.py` therefore never reconnect.
 - A reload first read the gateways too. That takes 0.5 s in a ranch of 55,000 waiting collars, and delayed its statuses.
+
+## Reloads without a scan, and resumption in the tick
+
+With three million collars and 10,000 consoles, the scan of a reload took 1.25 to 1.5 of the primary's 8 cores during the warm-up. After a failover, consoles took up to 152 s to show
+a receipt. Reading the code gave six causes. They were fixed together, and not timed apart.
+
+| Cause | Change |
+|---|---|
+| Each publication of first contacts raised its ranch's revision, up to 600 times a second, and so reloaded the view. | A tick counts the rows of `first_contacts` since the view's revision. If they explain every step, the view continues. |
+| Every reload looked up all of the ranch's contacts, and read whole each collar that had reported since the last sweep. | It reads the collars with a higher revision, and those that a sweep would read whole. Only a gap in the logs or a newcomer needs the scan. |
+| The logs were trusted for 20 s, which is less than a failover, so every view was scanned afterwards. A failed reload also invalidated its view. | They are kept for 90 s, and a failed read changes nothing. |
+| Each reconnection had its own transaction with two scans, two at a time, and each waited for the barrier and the owner. | A view remembers the DevEUIs after each of its cursors for 70 s. One tick admits all newcomers that bring such a cursor. Six reloads run at once. |
+| Each reconnection committed its token's last use, and held one of four connections until the standby answered. | The uses share one statement. |
+| The resulting queue refused requests, with a `Retry-After` that lets 25 return each second. That is 33 s for a worker's 830 consoles. | The request of a view's stream is never shed. It costs one lookup, and the hub limits the rest. |
+
+A reload cannot skip the logs and leave statuses to the next tick. It counts its herds in its own snapshot, and a later count from older members would regress.
+
+| Option | Verdict |
+|---|---|
+| Heartbeats during an outage, so that streams survive it | The console reconnects after 14.5 s without a current message, whatever the stream does, and a node that alone lacks the database must lose its clients. Only the simulated consoles would have gained. |
+| Reading every collar with timed facts in a reload, instead of the log of routine contacts | Written first. All silent collars count as such, so a ranch with over 10,000 of them would have ended its streams at every edit. |
+| Recording a newcomer's missed collars as changes of the view | Two polling clients would pass them back and forth for ever. The history has only what the logs have named. |
+| Replaying the encoded messages | It needs no read, but 70 s of them are an estimated 200 MB at this size, and a message's statuses must follow its request. |
+
+The read of the logs also had a **parallel plan**. A reused plan expects a third of the table for `transaction_id >= $1`, so every tick forked workers. No session now plans a parallel query.
+
+`python -m benchmarks.load.targets consoles-failover consoles-takeover` has 300,000 collars, 1,000 consoles and three nodes. Each commit ran once, at a load average of 40.
+The figures are the p99 from a receipt's uplink to the console, in seconds, for phases of 5 s. Edits succeeded again about 14 s after the primary was paused.
+
+| Receipts from | `a51e839b` | `19d6e889` |
+|---|---|---|
+| 0 to 5 s after the primary's pause | 19.4 | 16.4 |
+| 10 to 15 s | 8.9 | 5.4 |
+| 15 to 20 s | 3.7 | 0.65 |
+| 0 to 5 s after a node's kill | 5.7 | 4.6 |
+
+So this size does not reproduce the minutes of the large run, in which the primary was saturated. A killed node's views are still built from nothing, which with
+the console's delay of 1 to 3 s before a retry is most of the last row.

@@ -41,3 +41,13 @@ Each fix was removed in turn, and `tests/storage/test_failover.py` run on three 
   the whole pool. They now queue in the node before they take a connection.
 - Closing the pool was assumed to fail each statement with a connection error. Between Parse and Bind, asyncpg raises
   `AttributeError` instead, which a fault run found in a node's log. A closed pool now translates it.
+
+## What barriers cost
+
+With three million collars, 36 of the primary's 50 active sessions were barriers. That count misleads: each process has at most one in flight, and 29 of them were waiting for a flush or for
+the standby. They took 0.75 cores. When commits are slow, every process shows one, and fewer run each second.
+
+Each barrier also timed itself for the [admission](store-admission.md), with three more statements. A process now times at most ten a second. In three alternating passes of 30 sessions on a replicated store,
+a timed barrier took 300 to 305 µs of its session's CPU time, and a plain one 194 to 205. The rate stayed at 2,100 to 2,400 a second.
+
+A prepared statement would save the parsing too, but a connection that is closed between Parse and Bind raises another kind of error, and the barrier is what reports a closed pool.

@@ -35,6 +35,11 @@ the herd and the ranch, so regroupings, replacements and transfers needed no cod
 
 A reading costs 55 µs of the node's CPU in batches of 100, and 145 µs with the database's time. At 5% of the uplinks that is 2.8 µs an uplink, and
 0.6 µs for an animal without cues. Skipping the two repetitions after a pulse or a boot would save part of that, for a timestamp in every collar's state. It was not built.
+In the warm-up of three million collars, those repetitions were 5.2 million updates of each table. Skipping them still seems wrong: if the collar changes its animal
+between two of them, the next rise spans both animals, and nobody gets it.
+
+A write first read all of a collar's periods, and now reads those since its stored reading. An unexpected error first dropped its whole batch, so that it could block no later one.
+The batch's halves are now retried after the new readings, with at most eight failures a second. Bisecting at once would take 400 transactions for each batch in an error that affects all.
 
 ## What "unknown" means
 
