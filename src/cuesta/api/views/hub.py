@@ -116,7 +116,7 @@ class ViewHub:
 
     def _start_reloads(self) -> None:
         while len(self._reloads) < _RELOAD_CONCURRENCY and (
-            view := next((subscriber for subscriber in self._waiting if not subscriber.is_reloading), None)
+            view := next((waiting for waiting in self._waiting if not waiting.is_reloading), None)
         ):
             del self._waiting[view]
             view.newcomers = [newcomer for newcomer in view.newcomers if not newcomer.is_closed]
