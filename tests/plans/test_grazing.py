@@ -109,12 +109,12 @@ async def test_a_pen_takes_its_animal_out_of_the_paddock(farmer):
     ]
 
 
-async def test_the_end_of_a_pen_is_no_undo_although_an_undo_set_the_herds_fence(farmer):
-    await move_on_day(farmer, 1, "Pen", farmer.ranch.dev_euis[:1], until=farmer.get_time(3).isoformat())
-    farmer.set_day(2)
-    await farmer.undo(await farmer.move("B"))
+async def test_the_end_of_a_pen_is_no_undo_although_an_undo_removed_the_herds_fence(farmer):
+    await farmer.post(f"/herds/{HERD_ID}/undo")
+    farmer.set_day(1)
+    await farmer.move("Pen", farmer.ranch.dev_euis[:1], until=farmer.get_time(3).isoformat())
     farmer.set_day(4)
-    assert ("Pen", 1, 3) in await list_records(farmer)
+    assert await list_records(farmer, paddock_id="Pen") == [("Pen", 1, 3)]
 
 
 async def test_a_release_ends_the_record_until_it_is_undone(farmer):
