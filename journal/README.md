@@ -91,6 +91,7 @@ each named after its symptom. The reviewers, testers and developers that these f
 - [Three million collars with a bounded store](three-million-collars-bounded-store.md)
 - [Three million collars under faults and overload](three-million-collars-faults.md)
 - [Recovery with three million collars](three-million-collars-recovery.md)
+- [Overload and takeovers with many nodes](overload-on-many-nodes.md)
 - [The store admits a bounded amount of work](store-admission.md)
 - [Where the backend's time goes on one machine](where-the-time-goes.md)
 - [Ranch ownership and takeover](ranch-ownership.md)
