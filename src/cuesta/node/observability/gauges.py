@@ -49,7 +49,7 @@ class StateCollector(Collector):
             ("clock_skew_seconds", "Lead over the database's clock.", self.verified_clock.get_skew_s()),
             ("event_loop_lag_seconds", "Mean delay of the event loop.", self.loop_monitor.mean_lag_s),
             ("queued_webhooks", "Mean length of the admission queue.", self.loop_monitor.mean_queue_length),
-            ("overloaded", "1 while the node's webhooks are shed, or nearly so.", self.loop_monitor.is_overloaded),
+            ("overloaded", "1 while webhooks are shed, or nearly so.", self.loop_monitor.is_overloaded),
             ("placement_version", "Changes when a cell is placed or moved.", self.peers.placement.version),
             ("owned_ranches", "Ranches that this node owns.", len(owned)),
             ("owned_collars", "Collars of the owned ranches.", sum(r.reconciler.collar_count for r in owned)),
