@@ -494,3 +494,14 @@ def test_the_fast_path_for_unchanged_counters_equals_the_full_one(seed, monkeypa
     assert any(results)
     monkeypatch.setattr(other_downlinks, "_shows_no_answer", lambda *_: False)
     assert states == run_random_reads(seed)
+
+
+def test_overdue_devices_are_read_in_the_order_of_their_due_times():
+    overdue = other_downlinks.OverdueUplinks()
+    for index in range(40):
+        overdue.inherit_device(str(index), heard_at=900 - index, owned_since=1000, is_polling=False)
+    overdue.remove_device("39", has_gap=False)
+    overdue.watch_device("38", heard_at=1300, timestamp=1300, interval_s=300)
+    assert not overdue.pop_due_devices(1001)
+    batches = [list(map(int, overdue.pop_due_devices(1300))) for _ in range(4)]
+    assert batches == [list(range(37, 21, -1)), list(range(21, 5, -1)), list(range(5, -1, -1)), []]
