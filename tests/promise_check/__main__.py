@@ -27,6 +27,7 @@ FAULT_KINDS = (
     "release",
     "pending_release",
     "network",
+    "token",
     "clock",
 )
 

@@ -38,7 +38,12 @@ def build_attempt(time, key, status, code=None):
 
 
 def build_report(label, time, version, containment, escape_count):
-    fields = {"dev_eui": DEV_EUI, "containment": containment, "receipts": [["confirmed", version]]}
+    fields = {
+        "dev_eui": DEV_EUI,
+        "protocol": 3,
+        "containment": containment,
+        "receipts": [["confirmed", version]],
+    }
     fields |= {"position": [10, 20], "position_form": "whole", "stimuli": [time, 1], "has_stimuli": True}
     status = [escape_count, version, 0, 0]
     fields |= {"active_version": version, "has_area": False, "status": status, "reported_status": status}

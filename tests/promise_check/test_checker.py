@@ -12,6 +12,7 @@ import pytest
 from tests.promise_check.__main__ import run_command
 from tests.promise_check.checker.evaluation import evaluate_rules
 from tests.promise_check.sample_history import (
+    DEV_EUI,
     POSITION,
     RINGS,
     TRADED_DEV_EUI,
@@ -20,6 +21,7 @@ from tests.promise_check.sample_history import (
 )
 
 FIRST_ASSIGNMENT = ("proof", "statement", "edits", 0, "assignments", 0)
+ESCAPE_EVENT = {"sequence": 2, "type": "animal_outside", "occurred_at": format_time(70), "dev_eui": DEV_EUI}
 # For each rule, the path of a value in the sample history, and its replacement.
 PLANTED_VIOLATIONS = {
     "check_revoked_tokens": (("token use", "status"), 200),
@@ -51,7 +53,7 @@ PLANTED_VIOLATIONS = {
     "check_desired_versions": (("escape read", "items", 0, "desired_version"), 0),
     "check_flags": (("return read", "items", 0, "flags"), ["key_mismatch"]),
     "check_escape_events": (("final", "events", 0, "type"), "battery_low"),
-    "check_extra_escape_events": (("escape report", "containment"), "contained"),
+    "check_extra_escape_events": (("final", "events", 1), ESCAPE_EVENT),
     "check_counted_escape_events": (("removal report", "escape_count"), 4),
     "check_shown_escapes": (("escape read", "items", 0, "containment"), "contained"),
     "check_shown_returns": (("return read", "items", 0, "containment"), "escaped"),
@@ -152,7 +154,7 @@ def test_an_effect_of_a_report_that_only_got_403_is_a_violation():
     records = build_sample_history()
     records["escape webhook"]["status"] = 403
     results = evaluate_rules(list(records.values()))
-    assert results["check_track_positions"].violations and results["check_extra_escape_events"].violations
+    assert results["check_track_positions"].violations
 
 
 @pytest.mark.parametrize(
@@ -169,7 +171,8 @@ def test_a_track_must_have_a_shortened_position_whose_reference_was_accepted(
 ):
     records = build_sample_history()
     records["removal report"] |= {"position_form": position_form, "status": status}
-    del records["track"]["items"][-1]
+    records["track"]["items"][-1]["time"] = format_time(50)
+    records["kill"]["action"] = "pause"
     assert bool(evaluate_rules(list(records.values()))["check_track_losses"].violations) == is_expected
 
 

@@ -146,6 +146,8 @@ class CollarRunner:
             time=parse_time(uplink["received_at"]),
             report_id=report_id,
             dev_eui=self.animal.dev_eui,
+            protocol=self.animal.protocol,
+            session_id=self.animal.session_id,
             frame_counter=self.animal.frame_counter,
             containment=None if containment is None else containment.name.lower(),
             escape_count=escape_count,

@@ -4,6 +4,7 @@ import time
 
 from cuesta.cluster.faults import Fault, apply_fault
 from tests.promise_check.recorder.deployment import write_clock_offset
+from tests.promise_check.recorder.networks import replace_token
 from tests.promise_check.recorder.probes import crash_before_application, fail_network
 from tests.reproductions.support.responses import send_request
 
@@ -37,6 +38,7 @@ def draw_fault(generator, kind, duration_s):
         "release": (kill_nodes_during_release, [duration_s / 100]),
         "pending_release": (kill_nodes_before_application, [duration_s]),
         "network": (fail_network, [generator.randrange(2), duration_s]),
+        "token": (replace_token, []),
         "clock": (step_clock, [generator.choice((-86400, -30, 30, 86400)), duration_s]),
     }[kind]
 

@@ -10,7 +10,8 @@ from tests.reproductions.support.responses import send_request
 
 MAX_REJOIN_DELAY_S = 40
 MOVE_TIMEOUT_S = 400
-TOKEN_OVERLAP_S = 10  # A webhook that was sent with the previous token has timed out by then.
+TOKEN_PROPAGATION_S = 2  # The manual promises "about a second".
+TOKEN_OVERLAP_S = 5  # A webhook that was sent with the previous token has timed out by then.
 
 
 class RoamingRunner(CollarRunner):
@@ -65,7 +66,7 @@ def move_ranch(client, runners):
             runner.is_ranch_moving = False
 
 
-def replace_tokens(run):
+def replace_token(run):
     """Replace the second network's webhook token, with the steps of docs/operator/networks.md."""
     deployment, generator = run.deployment, run.create_generator("webhook tokens")
     server, path = deployment.servers[1], f"/v1/networks/{deployment.servers[1].network_id}/webhook-tokens"
@@ -80,18 +81,17 @@ def replace_tokens(run):
         assert status < 300, f"{method} {path}: status {status}: {response}"
         return response
 
-    while not run.is_settling.wait(generator.uniform(20, 60)):
-        previous_token, token_id = server.token, uuid.uuid4().hex
-        server.token = call_api("POST", path)["webhook_token"]
-        time.sleep(TOKEN_OVERLAP_S)
-        call_api("DELETE", f"{path}/previous")
-        run.write_record("revocation", None, token_id=token_id)
-        runner, revoked_server = run.probes[1].runner, ChirpStackServer(server.mock, None, previous_token)
-        for _ in range(10):
-            sent_at, webhook = time.time(), server.encode_uplink(runner.sent_uplinks[0][1])
-            status = runner.post_webhook(revoked_server, *webhook)
-            run.write_record("token_use", None, token_id=token_id, sent_at=sent_at, status=status)
-            time.sleep(0.5)
+    revoked_server, token_id = ChirpStackServer(server.mock, None, server.token), uuid.uuid4().hex
+    new_token = call_api("POST", path)["webhook_token"]
+    time.sleep(TOKEN_PROPAGATION_S)
+    server.token = new_token
+    time.sleep(TOKEN_OVERLAP_S)
+    call_api("DELETE", f"{path}/previous")
+    time.sleep(TOKEN_PROPAGATION_S)
+    run.write_record("revocation", None, token_id=token_id)
+    runner, sent_at = run.probes[1].runner, time.time()
+    status = runner.post_webhook(revoked_server, *server.encode_uplink(runner.sent_uplinks[0][1]))
+    run.write_record("token_use", None, token_id=token_id, sent_at=sent_at, status=status)
 
 
 def read_move_completion(client):

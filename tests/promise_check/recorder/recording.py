@@ -15,7 +15,7 @@ from tests.promise_check.recorder.deployment import start_deployment
 from tests.promise_check.recorder.farmer import MAX_SCHEDULE_DELAY_S, Farmer
 from tests.promise_check.recorder.faults import inject_faults
 from tests.promise_check.recorder.groups import GroupFarmer, GroupRanch, MemberRunner, record_group_frames
-from tests.promise_check.recorder.networks import ManagerClient, RoamingRunner, move_ranch, replace_tokens
+from tests.promise_check.recorder.networks import ManagerClient, RoamingRunner, move_ranch
 from tests.promise_check.recorder.probes import ProbeRanch
 from tests.promise_check.recorder.readers import follow_view, poll_events, poll_status, stream_events
 from tests.promise_check.recorder.revocation import revoke_tokens
@@ -66,7 +66,6 @@ def run_phases(run, options):
         threads.append(start_farmed_ranch(run, index))
     for index in range(4):
         threads += start_roaming_ranch(run, index)
-    threads.append(run.start_thread(replace_tokens, run))
     run.probes += [ProbeRanch(run, server) for server in run.deployment.servers]
     clients = run.clients
     releaser, trader = AreaReleaser(run), CollarTrader(run)

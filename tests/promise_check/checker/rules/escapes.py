@@ -62,6 +62,9 @@ def check_extra_escape_events(history):
         if not history.setup["is_lossy"] and history.is_in_service(dev_eui, -math.inf, math.inf):
             runs = groupby(each["containment"] for each in history.reports[dev_eui] if each["containment"])
             escape_count = sum(containment == "escaped" for containment, _ in runs)
+            # A counter also reveals an escape whose only report got 403.
+            counts = (each["escape_count"] or 0 for each in history.reports[dev_eui])
+            escape_count = max(escape_count, (max(counts, default=0) + 1) // 2)
             event_count = len(history.list_events("animal_outside", dev_eui))
             yield event_count <= escape_count, f"collar {dev_eui}: {event_count=} {escape_count=}"
 
@@ -103,7 +106,7 @@ def check_shown_returns(history):
     # Before protocol 3, a return after a rejoin needs a further report (docs/reference/time.md).
     first_move_at = min((each["time"] for each in history.records["network_operation"]), default=math.inf)
     for dev_eui in () if history.setup["is_lossy"] else history.setup["members"]:
-        is_protocol_3 = any("status" in report for report in history.reports[dev_eui])
+        is_protocol_3 = any(report["protocol"] == 3 for report in history.reports[dev_eui])
         for read, item in select_reads_after(history, dev_eui, INSIDE_CONTAINMENTS, ("escaped",)):
             if is_protocol_3 or read["time"] < first_move_at:
                 yield item["containment"] != "escaped", f"collar {dev_eui} at {read['time']}"

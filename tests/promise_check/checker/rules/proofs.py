@@ -91,8 +91,15 @@ def check_proof_enforcements(history):
         for record in history.enforcements[dev_eui]:
             version, time = record["version"], record["time"]
             if version and history.is_in_service(dev_eui, time, time):
+                # A move that was reissued before it had a receipt appears under its new version.
+                has_receipt = any(
+                    report["accepted_at"] < time and version in (each[1] for each in report["receipts"])
+                    for report in history.reports[dev_eui]
+                )
+                is_omitted = not has_receipt and all(each["version"] != version for each in assignments)
                 is_listed = any(
-                    (each["version"], each["rings"]) == (version, record["rings"])
+                    (each["version"] > version if is_omitted else each["version"] == version)
+                    and each["rings"] == record["rings"]
                     and contains_time(each, "possible_from", "possible_until", time, TIME_TOLERANCE_S)
                     for each in assignments
                 )

@@ -50,9 +50,17 @@ def list_loss_periods(history):
     return periods
 
 
+def may_be_lost(report, loss_periods):
+    return any(start <= report["accepted_at"] and report["posted_at"] <= end for start, end in loss_periods)
+
+
 def is_decodable(report, earlier_reports, has_foreign_fence):
     """Return whether the ranch has accepted what docs/firmware/protocol-3.md needs for the position."""
     form = report["position_form"]
+    # The first report of a session counts only if it names a version (docs/reference/time.md).
+    is_unversioned = report["protocol"] < 3 and report["containment"] is None
+    if is_unversioned and all(each["session_id"] != report["session_id"] for each in earlier_reports):
+        return False
     if form == "low_bits":
         return any(each["position_form"] == "whole" or each["has_area"] for each in earlier_reports)
     if form == "brief" and not has_foreign_fence:
@@ -80,9 +88,7 @@ def list_expected_positions(history):
                 report["position_form"]
                 and start + TIME_TOLERANCE_S < report["time"] <= report["accepted_at"] < end
                 and all(later["posted_at"] > report["accepted_at"] for later in reports[index + 1 :])
-                and not any(
-                    low <= report["accepted_at"] and report["posted_at"] <= high for low, high in loss_periods
-                )
+                and not may_be_lost(report, loss_periods)
             ):
                 earlier_reports = [
                     each
@@ -90,7 +96,12 @@ def list_expected_positions(history):
                     if start < each["posted_at"] and each["accepted_at"] < report["posted_at"]
                 ]
                 has_foreign_fence = report["active_version"] in foreign_versions
-                yield report, is_decodable(report, earlier_reports, has_foreign_fence), points
+                durable_reports = [each for each in earlier_reports if not may_be_lost(each, loss_periods)]
+                is_expected = all(
+                    is_decodable(report, each, has_foreign_fence)
+                    for each in (earlier_reports, durable_reports)
+                )
+                yield report, is_expected, points
 
 
 def check_track_losses(history):
