@@ -19,6 +19,7 @@ Floats = NDArray[np.float64]
 
 # For this long after an edit, its transfer may still be making the collar transmit quickly.
 MAX_TRANSFER_S = 7200.0
+_MAX_WINDOW_END_S = 25.0  # From the start of the longest uplink to the end of a frame in its last window
 
 
 @dataclass(frozen=True, eq=False)
@@ -122,9 +123,9 @@ def _list_edit_demands(
 
 
 def _get_first_wait_s(assignment: AssignmentResult, edit_at_s: float) -> float:
-    """A fragment can also use a window of the last uplink before the edit."""
+    """A fragment can also use a window of the last uplink before the edit. The wait is then negative."""
     is_early = assignment.first_fragment_at_s < assignment.first_report_at_s
-    return 0.0 if is_early else assignment.first_report_at_s - edit_at_s
+    return -_MAX_WINDOW_END_S if is_early else assignment.first_report_at_s - edit_at_s
 
 
 def _compute_poll_interval_s(scenario: Scenario, is_protocol_1: bool) -> float:

@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from cuesta.simulator.report.lower_bound.batches import bound_success_probability, list_batch_sets
 from cuesta.simulator.report.lower_bound.capacity import compute_max_confirmations
-from cuesta.simulator.report.lower_bound.demands import Demand, Floats, list_demands
+from cuesta.simulator.report.lower_bound.demands import Demand, list_demands
 from cuesta.simulator.report.lower_bound.link_latency import sample_latencies
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.results import CellResult
@@ -28,10 +28,7 @@ class LowerBound(Struct, frozen=True):
 def compute_lower_bound(
     scenario: Scenario, cells: Sequence[CellResult], *, can_select_gateway: bool = True
 ) -> LowerBound:
-    """Return the lower of the bounds for independent first reports, and for those of the run.
-
-    Without `can_select_gateway` the result is not strict: a server can pass over a busy gateway.
-    """
+    """Without `can_select_gateway` the result is not strict: a server can pass over a busy gateway."""
     cell_demands = [list_demands(scenario, cell) for cell in cells]
     all_demands = [demand for demands in cell_demands for demand in demands]
     if not (assignment_count := sum(demand.collar_count for demand in all_demands)):
@@ -44,30 +41,6 @@ def compute_lower_bound(
         )
         for demand in all_demands
     }
-    bounds_s = [
-        _search_bounds(
-            scenario,
-            cell_demands,
-            {demand: cases[index] for demand, cases in samples.items()},
-            samples_per_collar,
-            can_select_gateway=can_select_gateway,
-        )
-        for index in range(2 if can_select_gateway else 1)
-    ]
-    return LowerBound(*map(min, zip(*bounds_s, strict=True)))
-
-
-def _search_bounds(
-    scenario: Scenario,
-    cell_demands: list[list[Demand]],
-    samples: dict[Demand, Floats],
-    samples_per_collar: int,
-    *,
-    can_select_gateway: bool,
-) -> tuple[int, int]:
-    """Return the bound from the links alone, and the one that includes the gateways' capacity."""
-    all_demands = list(samples)
-    assignment_count = sum(demand.collar_count for demand in all_demands)
     batch_sets = [batch_set for demands in cell_demands for batch_set in list_batch_sets(demands)]
     late_count = max_late_count = 0.01 * assignment_count
     if can_select_gateway:
@@ -75,13 +48,22 @@ def _search_bounds(
         batch_size = max(batch_set.batch_size for batch_set in batch_sets)
         late_count = batch_size * (sqrt(late_count / batch_size + 1) + 1.65) ** 2
     required_count = assignment_count - late_count
-    uncongested_from_s = [inf] * len(cell_demands)  # From this latency on, a cell needs no linear program.
+    uncongested_from_s = [inf] * len(cells)  # From this latency on, a cell needs no linear program.
+
+    # The bound holds for both cases of `sample_latencies`. The reference needs only the first.
+    case_indexes = range(2 if can_select_gateway else 1)
+
+    def count_in_case(demand: Demand, latency_s: float, case_index: int) -> float:
+        return float(np.searchsorted(samples[demand][case_index], latency_s, "right")) / samples_per_collar
 
     def count_timely_collars(demand: Demand, latency_s: float) -> float:
-        return float(np.searchsorted(samples[demand], latency_s, "right")) / samples_per_collar
+        return max(count_in_case(demand, latency_s, index) for index in case_indexes)
 
     def do_links_suffice(latency_s: float) -> bool:
-        timely_counts = {demand: count_timely_collars(demand, latency_s) for demand in all_demands}
+        return any(do_links_suffice_in_case(latency_s, index) for index in case_indexes)
+
+    def do_links_suffice_in_case(latency_s: float, case_index: int) -> bool:
+        timely_counts = {demand: count_in_case(demand, latency_s, case_index) for demand in all_demands}
         if can_select_gateway:
             return (
                 bound_success_probability(batch_sets, timely_counts, max_late_count)
@@ -102,7 +84,7 @@ def _search_bounds(
 
     links_p99_s = _find_highest_insufficient(do_links_suffice, 0, scenario.max_duration_s)
     p99_s = _find_highest_insufficient(does_capacity_suffice, links_p99_s, scenario.max_duration_s)
-    return links_p99_s, p99_s
+    return LowerBound(links_p99_s, p99_s)
 
 
 def _find_highest_insufficient(is_sufficient: Callable[[float], bool], low_s: int, max_s: float) -> int:
