@@ -25,6 +25,7 @@ each named after its symptom. The reviewers, testers and developers that these f
 - [Compact groups, for full uplink channels](compact-groups.md)
 - [Setting up groups sooner](faster-set-ups.md)
 - [The last collars of a herd](last-collars.md)
+- [Members that are not heard](unheard-members.md)
 - [Does a stolen collar cost only time?](stolen-collars.md)
 - [One frame for a group of collars](group-delivery.md)
 - [One stolen collar could give its group a fence](group-key-forgery.md)

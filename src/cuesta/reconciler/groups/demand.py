@@ -182,10 +182,9 @@ class GroupDemand:
         if is_idle_round:
             return last_receipt_probability >= MIN_NEED_PROBABILITY
         prompt_count = len(transfer.prompted_rounds)
-        return (
-            last_receipt_probability >= MIN_PROMPT_PROBABILITY
-            and self._is_compact <= prompt_count < MAX_PROMPT_COUNT
-        )
+        if prompt_count >= MAX_PROMPT_COUNT or (self._is_compact and not prompt_count):
+            return False
+        return last_receipt_probability >= MIN_PROMPT_PROBABILITY
 
     def _predict_listening(self, transfer: MemberTransfer, round_index: int) -> float:
         """Return the probability that the member opens the round's windows, and count an unheard burst."""

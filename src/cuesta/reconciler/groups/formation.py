@@ -194,9 +194,8 @@ class Formation:
 
         Full channels can lose all but one report in two hours, so a set-up must be ready for the first.
         """
-        if any(
-            not (each.may_announce_capabilities or each.capabilities.has_signed_groups) for each in ungrouped
-        ):
+        known = (collar for collar in ungrouped if not collar.may_announce_capabilities)
+        if not all(collar.capabilities.has_signed_groups for collar in known):
             return []
         return [
             collar

@@ -38,7 +38,8 @@ def choose_frame(needs: Sequence[Need], round_index: int) -> FrameChoice | None:
 def predict_arrival(coverage: Coverage, need: Need, gateway_id: str) -> float:
     transfer = need.transfer
     loss = REPEATED_LOSS if gateway_id in transfer.tried_gateway_ids else TYPICAL_LOSS
-    if transfer.miss_count and all(each.gateway_id != gateway_id for each in transfer.collar.receptions):
+    heard_ids = (reception.gateway_id for reception in transfer.collar.receptions)
+    if transfer.miss_count and gateway_id not in heard_ids:
         loss = INFERRED_LINK_LOSS
     return (
         (1 - loss)

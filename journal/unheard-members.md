@@ -1,0 +1,68 @@
+# Members that are not heard
+
+## Problem
+
+The last collar of `storm` took 36 to 77 minutes, and that of `field` up to 30, against a target of 25. [The earlier traces](last-collars.md) had blamed collars without a group.
+This time each trace also had the owner's decision for every window: the probability that it gave the member's need, and whether it sent a frame.
+
+| Defect | Effect |
+|---|---|
+| A member that was sent every fragment counted as finished. If its fragments had no room for an address, it got only prompts, which a member without the message ignores. | One that had missed its first fragment got no data until it was heard, in one trace for 30 minutes. |
+| After a miss, a unicast answer still counted as 85% safe. | Loss comes in bursts, so the member's other windows were needed, and stayed empty. |
+| A gateway that had heard only the member's peers counted as better than the one that had just failed. | The one group frame of a cycle came through a gateway at -135 dBm. |
+| A collar got its slot in a pass after its first heard report. | A set-up needed two heard reports. Of eight slow collars without a group, four had only one in two hours. |
+
+## Design
+
+The count of sent frames is replaced by a probability distribution over the member's missing fragments and remaining receipts. Frames move it, and so does each burst in which the
+member is not heard. A member can then need a fragment and a prompt at once, and the second window carries whichever the first lacked.
+
+## Measurements
+
+Figures are minutes, from runs in process with even seeds. *Late* counts the collars over 10 minutes. Variants were forked from one state after the warm-up.
+Rows that differ only in their random numbers show the noise.
+
+The four largest cells of `field`, seeds 2 and 4, with a frame loss of 25% so that the tail has enough samples (5,694 collars):
+
+| Variant | Late | Over 15 | Last |
+|---|---|---|---|
+| As it was, twice | 37, 21 | 13, 9 | 30, 29 |
+| The distribution alone, with a typical loss of 6% | 57 | 22 | 40 |
+| That, and 60% of loss for unicast after a miss | 52 | 7 | 19 |
+| That, and instead 70% for a link that is only inferred | 39 | 8 | 22 |
+| Both | 35 | 6 | 36 |
+| **Both, with the typical loss of 10% as before** | **27** | **2** | **17** |
+
+The six largest cells of `storm`, seeds 2 and 4 (7,057 collars):
+
+| Variant | Late | Last |
+|---|---|---|
+| As it was, three times | 117, 164, 136 | 39, 31, 30 |
+| The distribution, with reports lost at their mean rates | 163 | 60 |
+| With higher rates, because one member's losses are correlated | 139 | 18 |
+| That, and two receipts for edits older than 200 s | 203 | 25 |
+| That, and instead a prompt in the receipt's own round for edits older than 300 s | 243 | 39 |
+| With slots for hidden collars | 164 | 75 |
+| That, and 90 s as the value of a later fragment | 177 | 85 |
+| That, and instead one prompt in each cycle | 195 | 65 |
+
+So the p99 of `storm` did not change, and its last collar still depends on the few without a group. On all cells of seed 6, the slots for hidden collars left 2 of those instead of 5.
+The collars over 15 minutes fell from 4 to 1, and the last from 89 to 36. That is too small a sample to prove more than the saved report.
+
+On seven generated workloads, the geometric mean of the p99 went from 19.1 to 17.6, and that of the last collar from 39 to 38. Beside thieves nothing changed.
+
+**Wrong guess: more receipts for the oldest edits.** They raise the lost receipts by 60% to 100%. Outside its idle round, a member's slot always has another group's idle report, so each extra receipt
+is likely to be lost and to destroy one. Weak members lost eight and more prompted receipts in a row.
+
+**Wrong guess: aging.** On full gateways, members poll for 20 rounds while unicast takes each slot, because a later fragment is worth only 30 s. Multiplying that by the rounds without a fragment
+took the late collars of the seven workloads from 1,742 to 1,551. But their p99 went from 17.6 to 18.1, and the late collars of `storm` from 110 to 138. It was not kept.
+
+## What stands in the way
+
+- **The last collar of `storm`.** Bursts fill the cycle, so a report outside them overlaps at least two others. The weakest collars without a group were heard in 0 to 2 of their first 24 reports, and
+  in about a tenth of the later ones. About one collar in 4,000 is in that state, and waits an hour on average for a chance. No backend can answer a report that no gateway hears.
+  Release 0.4.2 had short reports in common slots. Two remedies were not built: announcements in compact slots, which change the firmware, and 30 s of each cycle without bursts, which
+  add a tenth to the load that already decides the p99.
+- **Its p99.** Three quarters of the late collars have their fence, and have lost both their first receipt and the next idle one.
+- **A warm-up of 30 minutes.** Of 74 late collars in three runs, 64 had no group at time 0. In the traces they were heard in each cycle and found the gateway full.
+  143 set-ups need 24 minutes of a gateway, which starts after 5.5, and the busiest gateways have more collars than that.
