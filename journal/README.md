@@ -171,6 +171,7 @@ each named after its symptom. The reviewers, testers and developers that these f
 - [The model-based test and P6](model-based-test.md)
 - [Replaying the model-based test exactly](model-test-replay.md)
 - [Checks that had been loosened](loosened-model-checks.md)
+- [Does each fix of a bug of 0.4.2 have a test?](audit-of-fixes.md)
 - [Raised limits of tests that stay](raised-test-limits.md)
 - [An independent check of the promises](promise-check.md)
 - [Partitions without root](fault-injection.md)
