@@ -665,7 +665,8 @@ CREATE TABLE incidents (
     end_position integer[],
     end_containment smallint,
     escape json,
-    is_uncertain boolean DEFAULT false NOT NULL
+    is_uncertain boolean DEFAULT false NOT NULL,
+    escape_ranch_id text COLLATE pg_catalog."C"
 );
 
 CREATE TABLE installation (
@@ -1175,6 +1176,8 @@ CREATE INDEX departures_with_positions ON departures USING btree (ranch_id) WHER
 CREATE INDEX edits_by_herd ON edits USING btree (herd_key, version);
 
 CREATE UNIQUE INDEX edits_by_version ON edits USING btree (ranch_id, version) WHERE (NOT is_copy);
+
+CREATE INDEX escapes_by_ranch ON incidents USING btree (escape_ranch_id, dev_eui) WHERE ((ended_at = 'Infinity'::double precision) AND (kind = 'escaped'::text));
 
 CREATE INDEX escapes_in_progress ON incidents USING btree (dev_eui) WHERE ((ended_at = 'Infinity'::double precision) AND (kind = 'escaped'::text));
 

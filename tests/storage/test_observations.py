@@ -673,6 +673,8 @@ async def test_an_escape_of_the_previous_release_continues_and_ends(open_databas
             Containment.ESCAPED,
         )
     await migrate(ranch.database)
+    assert (await poll_signals(ranch.database, ["north"])).escaped_dev_euis == {"north": [COW_1]}
+    assert (await poll_signals(ranch.database, ["south"])).escaped_dev_euis == {}
     collar = CollarDriver(ranch)
     await collar.start_node()
     await collar.confirm_fence()

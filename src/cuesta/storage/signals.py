@@ -1,6 +1,6 @@
 """The one statement with which a node learns, each second, of work that other processes have left for it.
 
-Its cost depends on the escapes in progress and the new events, and not on the number of the node's ranches.
+Its cost depends on the new events and on the escapes in the ranches of that node.
 """
 
 from collections.abc import Collection
@@ -19,10 +19,9 @@ _SELECT_SIGNALS = f"""
     )
     SELECT
         ARRAY(
-            SELECT (ranch_id, array_agg(dev_eui)) FROM incidents i,
-                LATERAL (SELECT ranch_id FROM collars WHERE dev_eui = i.dev_eui OFFSET 0) AS collar
-            WHERE ended_at = 'Infinity' AND kind = 'escaped' AND (ranch_id IN (TABLE held)) IS TRUE
-            GROUP BY ranch_id
+            SELECT (escape_ranch_id, array_agg(dev_eui)) FROM incidents
+            WHERE ended_at = 'Infinity' AND kind = 'escaped' AND escape_ranch_id = ANY (ARRAY(TABLE held))
+            GROUP BY escape_ranch_id
         ),
         ARRAY(
             SELECT (ranch_id, is_due) FROM (

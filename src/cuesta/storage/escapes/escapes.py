@@ -90,9 +90,11 @@ _UPDATE_UNCERTAINTY = """
 _UPSERT_ESCAPES = """
     INSERT INTO incidents
     SELECT coalesce(incident_id, gen_random_uuid()::text), dev_eui, 'escaped', started_at,
-        coalesce(ended_at, 'Infinity'), version, position, end_position, end_containment, escape, is_uncertain
-    FROM json_populate_recordset(NULL::incidents, $1)
+        coalesce(ended_at, 'Infinity'), version, position, end_position, end_containment, escape,
+        is_uncertain, (SELECT ranch_id FROM collars WHERE dev_eui = r.dev_eui)
+    FROM json_populate_recordset(NULL::incidents, $1) r
     ON CONFLICT (incident_id) DO UPDATE SET started_at = excluded.started_at, ended_at = excluded.ended_at,
+        escape_ranch_id = excluded.escape_ranch_id,
         version = excluded.version, position = excluded.position, end_position = excluded.end_position,
         end_containment = excluded.end_containment, escape = excluded.escape,
         is_uncertain = excluded.is_uncertain
