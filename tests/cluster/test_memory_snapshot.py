@@ -9,6 +9,7 @@ from cuesta.cluster.services import patroni
 from cuesta.cluster.tasks import wait_until
 from cuesta.deploy.probes import query_condition, query_value
 from cuesta.deploy.programs import find_program
+from cuesta.deploy.recovery import wal_witness
 from cuesta.deploy.recovery.leader_state import LeaderState, fetch_leader_state
 from cuesta.deploy.recovery.replication_permit import PROMOTION_BLOCK_FILE
 from cuesta.deploy.recovery.wal_witness import get_witness
@@ -150,22 +151,6 @@ async def test_snapshot_that_only_a_stopped_standby_contradicts_loses_no_commit(
     await wait_for_rows(node, writer)
 
 
-async def test_snapshot_that_is_elected_while_both_standbys_are_down_loses_no_commit(store, tmp_path):
-    node, *standbys = (store.database.nodes[index] for index in await find_roles(store.database))
-    async with RowWriter(store.database) as writer:
-        await take_disk_image(node, tmp_path / "image")
-        await writer.wait_for_commits()
-        await wait_for_witness(store, node)
-        await asyncio.gather(*(member.kill() for member in (node, *standbys)))
-        await resume_snapshot(node, tmp_path / "image")
-        find_postmaster(node).send_signal(signal.SIGQUIT)
-        await asyncio.sleep(OBSERVATION_TIME_S)
-        await asyncio.gather(*(standby.start() for standby in standbys))
-        await writer.wait_for_commits()
-        assert not await writer.find_lost_rows()
-    await wait_for_rows(node, writer)
-
-
 async def test_demoted_primary_overwrites_no_wal_before_the_promotion(store, tmp_path, monkeypatch):
     node, *standbys = (store.database.nodes[index] for index in await find_roles(store.database))
     transfer_lease = LeaderState.transfer_lease
@@ -204,5 +189,32 @@ async def test_snapshot_during_the_reconnection_of_a_standby_loses_no_commit(sto
         await store.database.wait_until_healthy()
         await writer.wait_for_commits()
         await resume_snapshot(node, tmp_path / "image")
+        assert not await writer.find_lost_rows()
+    await wait_for_rows(node, writer)
+
+
+LACKS_WITNESS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="No running node knows the commits."
+)
+
+
+@pytest.mark.parametrize("is_witness_due", [True, pytest.param(False, marks=LACKS_WITNESS)])
+async def test_snapshot_that_is_elected_while_both_standbys_are_down_loses_no_commit(
+    store, tmp_path, monkeypatch, is_witness_due
+):
+    if not is_witness_due:  # As if the standbys failed within one interval after the snapshot.
+        monkeypatch.setattr(wal_witness, "_record_witness", lambda *_: asyncio.sleep(0))
+    node, *standbys = (store.database.nodes[index] for index in await find_roles(store.database))
+    async with RowWriter(store.database) as writer:
+        await take_disk_image(node, tmp_path / "image")
+        await writer.wait_for_commits()
+        if is_witness_due:
+            await wait_for_witness(store, node)
+        await asyncio.gather(*(member.kill() for member in (node, *standbys)))
+        await resume_snapshot(node, tmp_path / "image")
+        find_postmaster(node).send_signal(signal.SIGQUIT)
+        await asyncio.sleep(OBSERVATION_TIME_S)
+        await asyncio.gather(*(standby.start() for standby in standbys))
+        await writer.wait_for_commits()
         assert not await writer.find_lost_rows()
     await wait_for_rows(node, writer)
