@@ -51,15 +51,13 @@ async def admit_keys(
 
 
 async def admit_transferred_key(new_ranch: LockedRanch, dev_eui: str) -> None:
-    key, retired_at, holder = (
-        await new_ranch.connection.fetch(
-            """SELECT key, retired_at, (
-                SELECT dev_eui FROM collars WHERE ranch_id = $1 AND retired_at IS NULL AND key = c.key LIMIT 1
-            ) FROM collars c WHERE dev_eui = $2""",
-            new_ranch.ranch_id,
-            dev_eui,
-        )
-    )[0]
+    [(key, retired_at, holder)] = await new_ranch.connection.fetch(
+        """SELECT key, retired_at, (
+            SELECT dev_eui FROM collars WHERE ranch_id = $1 AND retired_at IS NULL AND key = c.key LIMIT 1
+        ) FROM collars c WHERE dev_eui = $2""",
+        new_ranch.ranch_id,
+        dev_eui,
+    )
     _check_sole_holder(dev_eui, holder or dev_eui)
     if key and retired_at:
         await _check_other_ranches(new_ranch, [(dev_eui, key)])
