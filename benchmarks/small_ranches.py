@@ -3,12 +3,14 @@
 python -m benchmarks.small_ranches --collars 70000 --networks 200
 """
 
-import runpy
 import sys
 
 from cuesta.bench import plan
+from cuesta.cli.main import main
+from cuesta.cli.simulation import bench
 
 if __name__ == "__main__":
     plan.COLLARS_PER_RANCH = 10
+    bench.COLLARS_PER_GENERATOR = 7000  # A generator registers one ranch at a time.
     sys.argv.insert(1, "bench")
-    runpy.run_module("cuesta", run_name="__main__")
+    main()

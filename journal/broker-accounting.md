@@ -35,3 +35,20 @@ A loaded node sleeps between batches, so it would have become the slow client fo
 - A dropped command is uncounted until the next statistics. If those are dropped too, it is uncounted until the device's next read. Both need a drop while probes return within 2 s.
 - Each device is still read once after a takeover or a cold start, which is when a server has the least to spare.
 - The simulator's own ChirpStack publishes no commands or statistics, so simulated scenarios test only the reads. The load generator's does.
+
+## Results
+
+**Against the real server.** `interop` ran behind ChirpStack 4.20.2, Gateway Bridge 4.1.2 and Mosquitto, with a patch that also made every skipped read. All 667 showed an unchanged counter.
+Another 357 reads were not skipped, nearly all during the first ten minutes of the rollout, with its killed node. In the last ten minutes, 350 were skipped and 12 made. All 400 assignments were confirmed without a violation.
+`tests/integrations/test_real_broker.py` compares the monitor with the MAC commands that a gateway gets after a join. The simulated packet forwarders had sent no statistics, and now do.
+
+**CPU time.** One node with 60,000 collars ran at 900 uplinks a second, beside one behind The Things Stack, on a busy machine. The broker's evidence takes a minute to begin, so the first phase shows the reads:
+
+| µs per uplink, in three phases of 20 s | Node | All services |
+|---|---|---|
+| The Things Stack | 323; 328; 339 | 664; 690; 707 |
+| ChirpStack | 540; 454; 473 | 909; 802; 842 |
+
+What remains is spread out. In a profile of that node, charging each uplink as answered was 4.4%, the timers and the refund 3.8%, and leases 2.6%. The first two go to cache misses on three gateways' accounts.
+
+**After a cold start** with three million collars, finding the overdue devices stalled a node for 40 to 100 ms each second, because it scanned every inherited collar. They are now in a heap.
