@@ -134,6 +134,7 @@ a receipt. Reading the code gave six causes. They were fixed together, and not t
 | The resulting queue refused requests, with a `Retry-After` that lets 25 return each second. That is 33 s for a worker's 830 consoles. | The request of a view's stream is never shed. It costs one lookup, and the hub limits the rest. |
 
 A reload cannot skip the logs and leave statuses to the next tick. It counts its herds in its own snapshot, and a later count from older members would regress.
+A reload also scans when a collar falls silent. Otherwise it showed the silence without a new checkpoint, and a clock that then stepped back never ended it.
 
 | Option | Verdict |
 |---|---|

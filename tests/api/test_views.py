@@ -231,27 +231,40 @@ async def test_published_first_contacts_reload_no_view_and_hide_no_edit(
     await watcher.wait_until_equal()
 
 
-async def test_reloads_alone_show_every_status_without_a_scan(ranch, without_turns, stack, monkeypatch):
-    async def request_reloads(_context, views, earlier):
+def replace_ticks_with_reloads(monkeypatch, ranch):
+    async def request_reload(_context, views, earlier):
         views[ranch.id].is_stale = True
         return earlier, []
 
+    monkeypatch.setattr(reads, "run_tick", request_reload)
+
+
+async def test_reloads_alone_show_every_status_without_a_scan(ranch, without_turns, stack, monkeypatch):
     await report_fix(ranch, 1200)
     watcher = await watch_settled_ranch(stack, ranch)
-    monkeypatch.setattr(reads, "run_tick", request_reloads)
+    replace_ticks_with_reloads(monkeypatch, ranch)
     scans = record_calls(monkeypatch, change_feed, "read_changes")
     counts = "id", "readiness", "collar_count", "ready_count", "attention_count"
     edit = await ranch.move_herd()
     await watcher.wait_until_equal(counts)
     await ranch.acknowledge_edit(edit)
     await watcher.wait_until_equal(counts)
-    await await_silence(ranch)
-    await watcher.wait_until_equal(counts)
-    assert "silent" in watcher.copy.collars[ranch.dev_euis[0]]["flags"]
-    await report_fix(ranch, 200)
+    await report_fix(ranch, -5)  # It reports an older version after the receipt.
     await ranch.send_request("DELETE", f"/collars/{ranch.dev_euis[2]}")
     await watcher.wait_until_equal(counts)
     assert not [snapshot for snapshot, *_ in scans if snapshot.ranch_id == ranch.id]
+
+
+async def test_a_silence_that_a_reload_shows_ends_when_the_clock_steps_back(
+    ranch, without_turns, stack, monkeypatch
+):
+    await report_fix(ranch, 0)
+    watcher = await watch_settled_ranch(stack, ranch)
+    replace_ticks_with_reloads(monkeypatch, ranch)
+    for offset_s in (SILENCE_S + 60, 60):
+        ranch.set_time(datetime.now(UTC) + timedelta(seconds=offset_s))
+        await watcher.wait_until_equal(["id"])
+        assert ("silent" in watcher.copy.collars[ranch.dev_euis[0]]["flags"]) == (offset_s > SILENCE_S)
 
 
 async def test_a_tick_resumes_a_recent_cursor_while_no_reload_can_start(ranch, stack, monkeypatch):

@@ -36,10 +36,13 @@ class ViewContacts:
             else:
                 self._timed_dev_euis.discard(dev_eui)
 
+    def find_silence_changes(self, since: float, now: float) -> set[str]:
+        start, end = sorted((since - SILENCE_S, now - SILENCE_S))  # The clock can have stepped back.
+        return {dev_eui for dev_eui, heard_at in self._heard_times.items() if start <= heard_at <= end}
+
     def plan_sweep(self, changed_dev_euis: Set[str], since: float, now: float) -> Sweep:
         """`changed_dev_euis` are read whole in any case. `since` is the time of the previous sweep."""
-        start, end = sorted((since - SILENCE_S, now - SILENCE_S))  # The clock can have stepped back.
-        whole = {dev_eui for dev_eui, heard_at in self._heard_times.items() if start <= heard_at <= end}
+        whole = self.find_silence_changes(since, now)
         whole |= changed_dev_euis
         whole |= self.logged_dev_euis & self._timed_dev_euis
         return Sweep(

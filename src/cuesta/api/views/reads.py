@@ -250,8 +250,16 @@ async def reload_view(
 async def _read_own_changes(
     ranch: RanchSnapshot, view: WatchedRanch, logged_until: Snapshot | None
 ) -> Changes:
-    """Read every collar whose status can differ from that in `view`. Scan the ranch only without the logs."""
-    if logged_until and view.mark and view.checkpoint:
+    """Read every collar whose status can differ from that in `view`. Scan the ranch only without the logs.
+
+    The onset of silence needs the scan's checkpoint too. Otherwise a clock that steps back would not end it.
+    """
+    if (
+        logged_until
+        and view.mark
+        and view.checkpoint
+        and not view.contacts.find_silence_changes(view.checkpoint.time, ranch.now)
+    ):
         snapshot = await change_feed.fetch_snapshot(ranch.connection)
         entries = await status_log.read_entries(ranch.connection, logged_until, snapshot, [view.ranch_id])
         if entries is not None:
