@@ -22,14 +22,15 @@ CRASH_RELEASE_NAME = "Crash"  # The releases with this name have a rule of their
 
 
 class StaffClient(RanchClient):
-    """Its paths are relative to /v1/releases, and the change id of an attempt is the release's id."""
+    """Its paths are relative to `base_path`, and the change id of an attempt is the release's id."""
 
-    def __init__(self, run):
+    def __init__(self, run, base_path="/v1/releases"):
         super().__init__(run, SimpleNamespace(ranch_id="staff"), "staff")
+        self.base_path = base_path
 
     def send_request(self, method, path, body=None, headers=None, timeout_s=6):
         url, token = self.choose_url(), self.run.deployment.cluster.admin_token
-        return send_request(url, token, method, f"/v1/releases{path}", body, headers, timeout_s)
+        return send_request(url, token, method, self.base_path + path, body, headers, timeout_s)
 
     def get_change_id(self, document):
         return document.get("id")

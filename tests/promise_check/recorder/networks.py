@@ -3,10 +3,10 @@
 import time
 import uuid
 
-from tests.promise_check.recorder.client import RanchClient, repeat_until_decided
+from tests.promise_check.recorder.area_releases import StaffClient
+from tests.promise_check.recorder.client import RanchClient
 from tests.promise_check.recorder.collars import CollarRunner
 from tests.promise_check.recorder.network_servers import ChirpStackServer
-from tests.reproductions.support.responses import send_request
 
 MAX_REJOIN_DELAY_S = 40
 MOVE_TIMEOUT_S = 400
@@ -68,25 +68,14 @@ def move_ranch(client, runners):
 
 def replace_token(run):
     """Replace the second network's webhook token, with the steps of docs/operator/networks.md."""
-    deployment, generator = run.deployment, run.create_generator("webhook tokens")
-    server, path = deployment.servers[1], f"/v1/networks/{deployment.servers[1].network_id}/webhook-tokens"
-
-    def call_api(method, path):
-        token, headers = deployment.cluster.admin_token, {"Idempotency-Key": uuid.uuid4().hex}
-        status, response = repeat_until_decided(
-            lambda: send_request(
-                generator.choice(deployment.list_api_urls()), token, method, path, None, headers, 6
-            )
-        )
-        assert status < 300, f"{method} {path}: status {status}: {response}"
-        return response
-
+    server = run.deployment.servers[1]
+    staff = StaffClient(run, f"/v1/networks/{server.network_id}/webhook-tokens")
     revoked_server, token_id = ChirpStackServer(server.mock, None, server.token), uuid.uuid4().hex
-    new_token = call_api("POST", path)["webhook_token"]
+    new_token = staff.call_api("POST", "")["webhook_token"]
     time.sleep(TOKEN_PROPAGATION_S)
     server.token = new_token
     time.sleep(TOKEN_OVERLAP_S)
-    call_api("DELETE", f"{path}/previous")
+    staff.call_api("DELETE", "/previous")
     time.sleep(TOKEN_PROPAGATION_S)
     run.write_record("revocation", None, token_id=token_id)
     runner, sent_at = run.probes[1].runner, time.time()

@@ -17,7 +17,7 @@ def index_edits(history):
     }
 
 
-def group_members(history):
+def index_members(history):
     """Return the DevEUIs that have had each (group id, member index)."""
     members = {}
     for record in history.records["membership"]:
@@ -34,13 +34,13 @@ def check_group_deliveries(history):
 
 def check_member_indices(history):
     """GRP1: no member index under one group key is given to two collars."""
-    for member, dev_euis in group_members(history).items():
+    for member, dev_euis in index_members(history).items():
         yield len(dev_euis) == 1, f"{member}: {dev_euis}"
 
 
 def check_named_members(history):
     """GRP2: a message names only members for which its edit is due, so none that was retired or penned."""
-    edits, members = index_edits(history), group_members(history)
+    edits, members = index_edits(history), index_members(history)
     for message in history.records["group_message"]:
         named = {
             dev_eui

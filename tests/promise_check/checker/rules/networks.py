@@ -16,8 +16,8 @@ def list_network_periods(history):
     return [*periods, (network_ids, start, math.inf)]
 
 
-def list_memberships(history):
-    """Yield each webhook, with whether its network is the ranch's in each period that it can have met."""
+def classify_webhooks(history):
+    """Yield each webhook, with whether its network may report in each period that it can have met."""
     periods = list_network_periods(history)
     for webhook in history.records["webhook"]:
         possible_ids = (
@@ -28,17 +28,17 @@ def list_memberships(history):
 
 def check_foreign_webhooks(history):
     """A network's token reports only for its own ranches, and for none that has finished its move away."""
-    for webhook, memberships in list_memberships(history):
+    for webhook, permissions in classify_webhooks(history):
         # A retired collar can be an unknown device, which gets 204. `check_downlink_networks` covers it.
         is_known = history.is_in_service(get_dev_eui(webhook), webhook["sent_at"], webhook["time"])
-        if is_known and not any(memberships):
+        if is_known and not any(permissions):
             yield webhook["status"] != 204, webhook
 
 
 def check_own_webhooks(history):
     """The token of a ranch's network is not refused, nor during a move that of the previous one."""
-    for webhook, memberships in list_memberships(history):
-        if all(memberships):
+    for webhook, permissions in classify_webhooks(history):
+        if all(permissions):
             yield webhook["status"] not in (401, 403), webhook
 
 
@@ -49,8 +49,8 @@ def get_dev_eui(webhook):
 def group_posts(history):
     """Return the webhooks that the ranch can have accepted, by (DevEUI, network id)."""
     posts = defaultdict(list)
-    for webhook, memberships in list_memberships(history):
-        if any(memberships) and webhook["status"] != 403:
+    for webhook, permissions in classify_webhooks(history):
+        if any(permissions) and webhook["status"] != 403:
             posts[get_dev_eui(webhook), webhook["network_id"]].append(webhook)
     return posts
 
