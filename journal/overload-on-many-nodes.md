@@ -97,3 +97,47 @@ Only the database can rule that out. **The uplinks are not lost**: they are appl
 
 While slow API requests had marked all nodes as failed, nginx tried each in turn, a silent one too. A second group now comes before that. The same checks mark it, but a request does only after 30 s.
 Listing the nodes again as `backup` in one group would have been shorter. But a check visits backups too, and they are never marked, so each check would wait for every silent node.
+
+## The collector stopped the nodes
+
+Nodes that were half idle still refused a few webhooks in bursts, and the enqueue p99 of single periods ranged from 45 to over 400 ms. A profiler averages such pauses away. So a temporary timer signal recorded the stack only
+once an iteration of the event loop had lasted 20 ms, and a callback timed the collector. With 136,000 collars and as many standby copies, **a full collection took 0.43 to 0.89 s, and ran about every 30 s** after a cold start.
+The comment in the code said 50 ms every two minutes: it had been measured with 84,000 collars and no standby copy, and it counted only the timer's young collections.
+
+Python runs a full collection once a quarter of the heap's size has survived the young generations. Each uplink's new state survives them, and is later freed by its reference count, which the collector does not subtract.
+
+| Option | Verdict |
+|---|---|
+| `gc.freeze()` after each young collection | A replaced reconciler is a cycle, and would never be freed. |
+| Collect when the peak resident size has grown | The peak never falls, so steady garbage would raise it without limit. |
+| Collect when the allocated blocks have grown by a quarter, or after 2,000 times the last duration (chosen) | In the next run, twelve traced nodes had one full collection in 105 s, just after the warm-up. |
+
+That trace also found a scan of every device behind ChirpStack, of 40 to 100 ms, which is now a heap. What remains are young collections of 15 to 40 ms under load, and on a slow machine nearly every task.
+
+## From 10 to 40 nodes
+
+Both runs had 75,000 collars and 0.8 edits a second for each node, five nodes on each machine of 6 cores, and phases of 40 s. They preceded the change of the collector. The 40 nodes had 16 ingress processes, and the 10 had 4.
+The store's machines were the same, and every final state was correct.
+
+| Uplinks a second for each node | Refused or late, of 10 nodes; of 40 | The nodes' µs per uplink | Enqueue p99, ms | The store's µs per uplink |
+|---|---|---|---|---|
+| 800, mean of three phases | 0; 0.06% | 456; 549 | 52; 108 | 201; 153 |
+| 1,200 | 0; 0.09% | 383; 436 | 81; 139 | 160; 110 |
+| 1,600 | 0; 0 | 323; 354 | 83; 105 | 124; 90 |
+| 2,000 | 0; 0.09% | 259; 304 | 86; 193 | 98; 71 |
+| 2,400 | 0; 0.26% | 275; 285 | 133; 545 | 105; 51 |
+| 2,800 | 0.13%; 0.28% | 264; 252 | 210; 2,890 | 84; 42 |
+| 3,200 | 0.81%; 24% | 239; 300 | 210; 5,187 | 77; 48 |
+
+At 800, the cost grew by 20%. **That is within the spread of the machines**: the eight used 1.6 to 3.7 cores for equal shares, and the two that both runs had were the slowest of the larger run, at 53% more than in the smaller one.
+The difference vanishes as the load rises, which fits a fixed cost for each connection: a node had 55 instead of 13.
+
+Forty nodes failed 24 receipts at 112,000 a second, and 29% at 128,000. Their machines still had 10% to 30% idle, and the primary 30%. The generators' 14,000 connections were all in use, which at that rate allows 0.11 s for each webhook,
+and one generator machine lost 40% of its time to its host. So the senders were the limit, and the backend cannot see a backlog there.
+
+## Groups
+
+`cuesta bench --spec spec.json --collars 3000000 --group-fraction 1 --group-warm-up 1200 --duration 240 --edit-rate 15` ran on 16 nodes, on four machines of 6 cores, before all changes above. It runs in real time, at 12,900 uplinks a second.
+After 20 minutes of warm-up, 786,019 collars had received a group frame, so most were still being set up. No receipt and none of 36,792 group frames failed, and every final state was correct.
+An uplink took 718 µs in the nodes and 219 µs in the store. 3,475 uplinks were refused, nearly all in the last 26 s, and the enqueue p99 was 377 ms. The nodes of the slowest machine were 70% busy, and the others 48% to 64%.
+The logs were lost before that was traced. The collector's pauses would explain it.
