@@ -39,7 +39,7 @@ A loaded node sleeps between batches, so it would have become the slow client fo
 ## Results
 
 **Against the real server.** `interop` ran behind ChirpStack 4.20.2, Gateway Bridge 4.1.2 and Mosquitto, with a patch that also made every skipped read. All 667 showed an unchanged counter.
-Another 357 reads were not skipped, nearly all during the first ten minutes of the rollout, with its killed node. In the last ten minutes, 350 were skipped and 12 made. All 400 assignments were confirmed without a violation.
+Another 357 reads were not skipped, nearly all during the first ten minutes of the rollout, with its killed node. After its thirteenth minute, 350 were skipped and 12 made. All 400 assignments were confirmed without a violation.
 `tests/integrations/test_real_broker.py` compares the monitor with the MAC commands that a gateway gets after a join. The simulated packet forwarders had sent no statistics, and now do.
 
 **CPU time.** One node with 60,000 collars ran at 900 uplinks a second, beside one behind The Things Stack, on a busy machine. The broker's evidence takes a minute to begin, so the first phase shows the reads:
