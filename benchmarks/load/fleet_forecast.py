@@ -69,7 +69,9 @@ async def run_benchmark(arguments):
     options = BenchOptions(
         collar_count=arguments.collars,
         seed=1,
-        load=LoadPlan([arguments.collars / IDLE_INTERVAL_S], arguments.timeout, edit_rates=[0]),
+        load=LoadPlan(
+            [arguments.rate or arguments.collars / IDLE_INTERVAL_S], arguments.timeout, edit_rates=[0]
+        ),
         traffic=Traffic(),
         setup=LocalSetup(arguments.nodes, 3, generator_count, arguments.cores, True, measure_forecast),
         warms_up=True,
@@ -84,6 +86,7 @@ def main():
     parser.add_argument("--collars", type=int, default=1_000_000)
     parser.add_argument("--nodes", type=int, default=10)
     parser.add_argument("--cores", type=int, default=16)
+    parser.add_argument("--rate", type=int, help="Uplinks per second meanwhile. Default: the idle reports.")
     parser.add_argument("--timeout", type=int, default=1800, help="Of the forecast, in seconds.")
     uvloop.run(run_benchmark(parser.parse_args()))
 
