@@ -157,3 +157,6 @@ The figures are the p99 from a receipt's uplink to the console, in seconds, for 
 
 So this size does not reproduce the minutes of the large run, in which the primary was saturated. A killed node's views are still built from nothing, which with
 the console's delay of 1 to 3 s before a retry is most of the last row.
+
+On commit 43f1eaf2 and a busy machine, 1,000 consoles with 300,000 collars added 0.14 cores in the steady phase: 0.14 in the API and 0.03 in nginx, with less elsewhere. The phase that announces first contacts
+took 1.76 cores with them and 1.91 without, so their cost is within the noise there. On an idle machine, commit be36d458 had taken 2.24 and 1.81, and 1.48 and 1.32 in the steady phase.

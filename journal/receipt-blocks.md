@@ -48,8 +48,9 @@ Deleting a day rewrites those blocks, because waiting until a block has wholly e
 | A herd's proof of a day | 39 | 72 | **84** |
 | A collar's proof of a day | 14 | 25 | **29** |
 
-The two bold figures just miss the target of twice the time. A proof then loaded every version of its cohorts twice. It now does so once, which was
-not timed.
+The two bold figures just miss the target of twice the time. A proof then loaded every version of its cohorts twice. It now does so once. On commit
+e1b43744, the three proofs of an old day took 1.5, 1.3 and 1.4 times as long as without history, and in a run with five ranches 1.6, 1.5 and 1.2. Their times without history
+were 95, 79 and 20 ms on that busier machine. A day's prune took 2.7 to 3.3 s.
 
 ## Checks
 

@@ -55,7 +55,7 @@ and 42,000 collars on two nodes, the request was saved in 0.2 s and answered in 
 - The answer counts the fenced collars of all its herds, after its wait of 3 s. With 417,000 collars, that read took another 2.9 s. The count looked up a cohort for
   each collar, and now compares with an array for each herd. That change is not measured at this size.
 - A read of the progress took 21 s with 7,000 ranches. The nodes were refusing webhooks in that phase, and in that state they also limit API reads, among which this
-  one has no priority. That is a guess, which no log was kept to confirm.
+  one has no priority. That is a guess, which no log was kept to confirm. That read is now never shed. With 7,000 ranches, 210,000 collars and no overload, it took 1.5 s.
 
 An answer that returned once the request is saved, without counts, would take 1.1 s for 1,000 ranches. It waits so that, for the usual few ranches, it can say
 that all are applied.

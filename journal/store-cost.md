@@ -148,3 +148,11 @@ It still costs 10 µs for each collar of the edit. Counters would need a writer 
 
 The goal is 72 µs. At full size, etcd, Patroni and the flushes should take about 25, and routine contacts with their replay 27. That leaves 20 for edits, reads, receipts and checks, which take about 55, in pieces of at most 8.
 A [log instead of row updates](routine-reports.md#the-log-measured) would gain about 5. Huge pages for the shared buffers may help with the cache misses, but need a setting of the kernel, and were not tried.
+
+## With three million collars
+
+At the peak of the simulated dawn, on commit a51e839b, the 8-core primary was 50% to 60% busy, and 80% just after a machine of nodes was lost. In one sample, no statement took over 0.55 cores. The largest were the
+[timed barrier](replication-barrier.md#what-barriers-cost) and the [scans of the views](pushed-views.md#reloads-without-a-scan-and-resumption-in-the-tick), which have since been cut. So has the nodes' poll of escapes, which another sample showed at 1.2 cores.
+
+The routine update and the receipts were left as they are, so **the goal per uplink is still missed**. With 200,000 collars, 2,000 uplinks a second and 700 consoles, all statements took 92 of the store's 297 µs.
+The routine update had 16, the receipts 8, and no other over 6. So even free routine contacts and receipts would save under a tenth there.
