@@ -164,6 +164,7 @@ each named after its symptom. The reviewers, testers and developers that these f
 - [The speed of the simulated cells](simulator-world-speed.md)
 - [Accelerating a large fleet](accelerated-large-fleets.md)
 - [A simulation on several hosts](simulation-on-several-hosts.md)
+- [The whole dawn of three million collars](full-dawn.md)
 - [A lower bound for rollout latency](lower-bound.md)
 - [What the history records, and how it is checked](history-checker.md)
 - [Checking P8](containment-check.md)
