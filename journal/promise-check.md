@@ -5,7 +5,122 @@
 The simulator and its checker grew with the backend, so they can share its mistakes. Models that wrote none of the product
 therefore checked P1 to P7 and the manual for release 0.2.0, and P1 to P8 for release 0.3.0, with harnesses that are not part of the project.
 
-## Release 0.5.0
+## Release 0.5.0: groups, networks and views
+
+A second model that had written none of the product added 18 rules, each with a planted violation, for a total of 79. It changed no product code.
+
+### Method
+
+| Part | What the recorder does | Rules |
+|---|---|---|
+| Signed groups | Two ranches of 30 collars form groups behind a mock of The Things Stack with multicast. The faults start with the first set-up. Members are retired and penned, three join late, and fences are redrawn during a rollout. One is stolen, and its key sends forged and replayed messages. | `rules/groups.py`, `check_frame_counters` |
+| Networks | A second network has a mock of ChirpStack. Two ranches stay on it, and two move back and forth. A tenth of their uplinks come only with the other network's token. Faults cut one server off, and replace a token. | `rules/networks.py`, `check_network_isolation`, `check_outage_placement` |
+| Views | Each ranch's stream changes its node within 20 s. After each new receipt in it, the collars are read at once on a random node. | `rules/views.py`, and the rules of status |
+| A pending release | A ranch is locked, so its release is answered as pending. Three nodes are killed, and the fourth loses its database. No request follows. | `check_pending_releases` |
+
+All earlier rules of a ranch apply to these six ranches too. The checker discards a report that only got 403, so any effect of it breaks a rule.
+Each kind of fault is now drawn once before any is repeated.
+
+These are **not covered**:
+
+- Groups behind ChirpStack, compact groups, gateways without GPS, scheduled moves in a group, and the replacement of a group, which takes up to an hour.
+  Members report in every round instead of every tenth. A run has only 3 to 13 group messages, and at most 4 with a signature.
+- Two regions, shared gateways, the duty cycle, and faults during the replacement of a token.
+- The delays of a view, restores, wrong clocks, and the other items of the next section's list, except the crash before a release's application.
+
+### Final runs
+
+These ran at the same time on e1b43744, for 600 s each, on a machine of 32 cores with a load average of up to 117. The recorder itself stalled for up to 8 s.
+
+| Seed | Faults | Reports | Operations | Steps of moves | Group frames | Forged receptions | View messages | Checks | Failed checks |
+|---|---|---|---|---|---|---|---|---|---|
+| 5001 | 17 | 16,523 | 882 | 24 | 33 | 113 | 7,948 | 1,186,144 | 2 lost positions; 5 of `is_reported`, an error of the checker |
+| 5002 | 16 | 18,045 | 949 | 28 | 46 | 98 | 10,323 | 1,644,372 | 1 of NET4; 1 `position_at`, in a read and in the view |
+| 5003 | 14 | 23,580 | 948 | 26 | 80 | 209 | 13,419 | 2,466,425 | 1 lost position |
+
+**None of the three passed every rule.** No check of P1 to P8, groups, views, networks or releases failed. These failures remain, and no rule was changed for them:
+
+| Failure | What the history shows |
+|---|---|
+| 3 of 23,862 positions are missing from tracks | Each was reported within 10 s after three nodes were killed. One was a brief report, one an offset from a fence that had arrived 2 s before the kill, and one followed a delayed uplink of an earlier session of protocol 2. The new owner probably lacked the reference. That is not traced, and has no test. |
+| 1 of 5,891 downlinks had a second fragment behind it | Three copies of one uplink got 503 or no answer, just after a machine's partition. Two nodes can have answered them. That is not traced. |
+| 1 `position_at` is 1.1 s after its report's first 204 | It is the arrival of a second copy of that late webhook, while the ranch changed its owner. |
+
+A further 878 positions were undecodable by the checker's model. None of them was stored wrongly.
+
+| `cuesta simulate chaos --replay`, on e1b43744 | Seed | Confirmed | Unconfirmed | Unreachable | p99 | Violations |
+|---|---|---|---|---|---|---|
+| With `collar.group_fraction=1` and `warmup_s=7200` | 5004 | 4,336 | 0 | 28 | 15.1 min | 0 in 1,121,466 events |
+| Without groups | 5005 | 4,250 | 0 | 25 | 55.3 min | 0 in 651,312 events |
+
+### Earlier runs
+
+The code and the checker changed between these. The failures are those that each run first showed.
+
+| Seed | Load | Groups | Faults | Reports | Failures |
+|---|---|---|---|---|---|
+| 4801, the former check on a51e839b | 240 s | No | 13 | 5,664 | 5 lost positions |
+| 4802 | 420 s | Yes | 22 | 8,562 | The count of moved collars; returns after a rejoin; a stolen member that had not left; 38 lost positions, not classified, on code without the faster retry |
+| 4803 | 200 s | No | | | The recorder's lock used the wrong schema. It was not checked. |
+| 4804 | 300 s | No | 12 | 9,270 | `position_at`; a rise of stimuli; 204 for retired collars; report times that the recorder had written late |
+| 4805 | 600 s | Yes | 9 | 18,123 | The recorder's lock went to a standby, which ended the faults. The count of moved collars; first reports of a session |
+| 4806 | 360 s | No | 15 | 6,370 | The count of moved collars; a grazing record; 401 from a restarted ingress; a revoked token; a receipt of a later period |
+| 4807 | 600 s | Yes | 27 | 18,932 | The count of moved collars; a grazing record; a revoked token |
+| 4808 | 360 s | No | 18 | 10,489 | A revoked token; a reissued move; a counted escape; 1 lost position |
+| 4809 | 300 s | No | 14 | 9,239 | None |
+| 4810 | 420 s | Yes | 17 | 14,093 | Returns after lost webhooks; a receipt of a later period; 1 lost position, 1 s after a kill |
+| 4811 | 40 s | No | 2 | 2,077 | None |
+| 4812 | 270 s | No | 12 | 8,535 | None |
+
+### Findings
+
+| Finding | State |
+|---|---|
+| `moved_collar_count` included stolen collars, and retired ones after a release. `finish-move` then cut off an active collar. | Fixed |
+| An unacknowledged pen lost its grazing record if it ended in a fence that an undo had restored. | Fixed |
+| A restarted ingress answered a second network's valid token with 401. | Fixed: 503 |
+| A revoked webhook token worked for up to 0.5 s. | The manual now says "about a second", and the recorder waits 2 s. |
+| A position after a late one has that one's `position_at`, up to 5 s too late. | Deliberate. The manual now states it, and the rule accepts exactly that. |
+| A rise of stimuli counts if the collar returns to the same animal. | Deliberate. The manual had said otherwise. |
+
+### Changes of the checker
+
+Each of these accepts a history that a rule had refused. The first five follow statements that the manual already had.
+
+| Rule | It now accepts |
+|---|---|
+| `check_track_losses` | The omission of a position whose reference the ranch had not accepted, or only in the 10 s before a kill: a fence, an area or a status. Also that of a first report of a session that names no version. `check_undecodable_positions` counts them. |
+| `check_shown_returns` | A return that a rejoin or lost webhooks leave unproven |
+| `check_proof_receipts` | The omission of a receipt that arrives after its collar changed herds |
+| `check_proof_enforcements` | A move without a receipt under the version that reissued it |
+| `check_foreign_webhooks` | 204 for a retired collar, which is an unknown device. It must still get no downlink through that network. |
+| `check_extra_escape_events` | An escape that only a counter of protocol 3 reveals, because its one report got 403 |
+| `check_shown_positions` | The time of the previous, late position |
+
+The two rules that the previous check had relaxed both follow the manual, but accepted more than it permits:
+
+- A replaced collar's reports counted at any time, even on another animal. They now count only until the replacement. That was too strict for `is_reported`,
+  which depends on the collar alone.
+- A late position could have any time between its first webhook and its first 204, without limit if it got none. It now needs the arrival of one of its webhooks.
+
+Two guesses were wrong. A stolen member that had not left after 460 s seemed a bug, but its gateways had never been idle for a minute, so the run now waits.
+Positions that were 2 s too early came from stalls of the recorder, so a report now has the time of its uplink.
+
+### Changed tests
+
+These are the changes from a51e839b to e1b43744. The simulator's checker has no change of logic. The radio model can now mute idle collars, which only the forecast uses.
+
+| Change | As strict? |
+|---|---|
+| The model waits for the node to load a changed key. | No: it loses the uplink that precedes the load. The manual does not promise an instant change. |
+| The model counts no untagged receipt as a contact, and lets a version that any restore has lost block an operation. | Looser. Both follow the manual. |
+| The saved sequence 93005 is shorter, and has another seed of latencies. | Yes. That seed was chosen because it failed before the fix. |
+| The test of unreplicated commits accepts `StoreTimeoutError`. | Yes. It is a `StoreUnavailableError`, and exposes nothing. |
+| Before that range: the test of an escape from the previous release registers its collar before the upgrade. | Yes. No assertion changed, and real data has that collar. |
+
+The lower bound's argument was only read. It holds for a scheduler that polls or aligns bursts. For an edit inside an open window it was too high by up to the RX1 delay.
+
+## Release 0.5.0: releases and records
 
 A model that had written none of the product added 19 rules to `tests/promise_check`, each with a planted violation.
 
