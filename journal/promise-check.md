@@ -118,7 +118,7 @@ These are the changes from a51e839b to e1b43744. The simulator's checker has no 
 | The test of unreplicated commits accepts `StoreTimeoutError`. | Yes. It is a `StoreUnavailableError`, and exposes nothing. |
 | Before that range: the test of an escape from the previous release registers its collar before the upgrade. | Yes. No assertion changed, and real data has that collar. |
 
-The lower bound's argument was only read. It holds for a scheduler that polls or aligns bursts. For an edit inside an open window it was too high by up to the RX1 delay.
+The lower bound's argument was only read. It holds for a scheduler that polls or aligns bursts. For an edit inside an open window it can be too high by up to the RX1 delay.
 
 ## Release 0.5.0: releases and records
 
