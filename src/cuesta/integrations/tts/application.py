@@ -119,7 +119,8 @@ class TtsApplication:
     async def _fetch_devices(self) -> list[dict[str, Any]]:
         """A device without a DevEUI, such as that of a group, is no collar."""
         path = f"applications/{self._id}/devices?field_mask=attributes&order=device_id"
-        return [page for page in await self._fetch_pages(path, "end_devices") if "dev_eui" in page["ids"]]
+        devices = await self._fetch_pages(path, "end_devices")
+        return [device for device in devices if "dev_eui" in device["ids"]]
 
     async def _fetch_pages(self, path: str, field_name: str) -> list[dict[str, Any]]:
         entries = []
