@@ -85,7 +85,7 @@ class CounterReads:
         )
 
     def _list_downlinks(self) -> list[tuple[str, OtherDownlinks]]:
-        """List those whose counters this node reads, ranch with its ranch id."""
+        """List those whose counters this node reads, each with its ranch id."""
         owners = [
             (ranch.ranch_id, server.other_downlinks)
             for ranch in self._ranches.list_all()
