@@ -27,6 +27,9 @@ class FleetHistory:
             for each, end_time in select_collars(self.operations["replacement"], dev_eui).items()
         ]
 
+    def list_selected_collars(self, dev_eui):
+        return list(select_collars(self.operations["replacement"], dev_eui))
+
     def group_final_reads(self, kind):
         """Return each collar's reads after the run, one for each ranch that can have had it."""
         return group_records([each for each in self.records[kind] if each["is_final"]], "dev_eui")

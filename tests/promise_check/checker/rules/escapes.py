@@ -7,6 +7,8 @@ from tests.promise_check.checker.history import TIME_TOLERANCE_S
 from tests.promise_check.checker.values import parse_time
 
 INSIDE_CONTAINMENTS = ("contained", "no_fence")
+MAX_PROVEN_GAP = 4  # In frame counters
+MAX_UNPROVEN_COUNT = 4  # With 11-byte reports, so many can precede the answer to a challenge.
 
 
 def list_escapes(reports):
@@ -101,12 +103,28 @@ def is_entering_fence(history, dev_eui, read, item):
     return False
 
 
+def is_return_unproven(history, dev_eui, read):
+    """Return whether lost webhooks or a rejoin leave the return unproven (docs/reference/time.md)."""
+    reports = [each for each in history.reports[dev_eui] if each["accepted_at"] < read["sent_at"]]
+    if not (escaped_reports := [each for each in reports if each["containment"] == "escaped"]):
+        return False
+    escape = escaped_reports[-1]
+    returns = [
+        each
+        for each in reports
+        if each["containment"] in INSIDE_CONTAINMENTS and each["time"] > escape["time"]
+    ]
+    if escape["protocol"] == 3:  # A brief report has only the digest of a status that the backend lacks.
+        return all(each["escape_count"] is None for each in returns)
+    if any(each["time"] < read["time"] for each in history.records["network_operation"]):
+        return True
+    gap = returns[0]["frame_counter"] - escape["frame_counter"]
+    return gap > MAX_PROVEN_GAP and len(returns) <= MAX_UNPROVEN_COUNT
+
+
 def check_shown_returns(history):
-    """ST9: without losses or reordering, an accepted return ends the escape."""
-    # Before protocol 3, a return after a rejoin needs a further report (docs/reference/time.md).
-    first_move_at = min((each["time"] for each in history.records["network_operation"]), default=math.inf)
+    """ST9: without reordering, an accepted return ends the escape, unless a loss leaves it unproven."""
     for dev_eui in () if history.setup["is_lossy"] else history.setup["members"]:
-        is_protocol_3 = any(report["protocol"] == 3 for report in history.reports[dev_eui])
         for read, item in select_reads_after(history, dev_eui, INSIDE_CONTAINMENTS, ("escaped",)):
-            if is_protocol_3 or read["time"] < first_move_at:
-                yield item["containment"] != "escaped", f"collar {dev_eui} at {read['time']}"
+            is_met = item["containment"] != "escaped" or is_return_unproven(history, dev_eui, read)
+            yield is_met, f"collar {dev_eui} at {read['time']}"

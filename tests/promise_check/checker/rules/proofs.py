@@ -56,9 +56,12 @@ def check_proof_collars(history):
         )
 
 
-def is_in_one_period(history, report):
+def is_in_one_period(history, report, receipt):
     """A proof omits a receipt that arrives after its collar changed herds (docs/reference/proof.md)."""
-    states = history.list_possible_states(report["time"], report["accepted_at"])
+    reports = history.reports[report["dev_eui"]]
+    first_index = next(index for index, each in enumerate(reports) if receipt in each["receipts"])
+    # The move was sent at the earliest in answer to the previous report.
+    states = history.list_possible_states(reports[max(first_index - 1, 0)]["time"], report["accepted_at"])
     return len({state.members.get(report["dev_eui"]) for state in states}) == 1
 
 
@@ -76,7 +79,7 @@ def check_proof_receipts(history):
             tuple(receipt)
             for each in history.list_accepted_reports(dev_eui)
             for receipt in each["receipts"]
-            if is_in_one_period(history, each)
+            if is_in_one_period(history, each, receipt)
         }
         yield (
             accepted <= stated <= sent,

@@ -63,8 +63,8 @@ def check_unreported_stimuli(history):
     for read in history.records["stimuli"]:
         has_reported = any(
             report["posted_at"] <= read["time"]
-            for reports in history.list_selected_reports(read["dev_eui"])
-            for report in filter_counting_reports(reports)
+            for dev_eui in history.list_selected_collars(read["dev_eui"])
+            for report in filter_counting_reports(history.reports[dev_eui])
         )
         if read["total"] and not has_reported:
             is_met = all(
