@@ -13,6 +13,7 @@ from cuesta.storage.errors import (
     InvalidInputError,
     LockTimeoutError,
     SchemaError,
+    StoreTimeoutError,
     StoreUnavailableError,
 )
 from cuesta.storage.maintenance.upgrade import migrate
@@ -67,7 +68,7 @@ async def test_timeout_rolls_back_and_spares_other_transactions(database):
     error, rows = await asyncio.gather(
         write_slowly(), database.fetch("SELECT pg_sleep(0.5)"), return_exceptions=True
     )
-    assert (type(error), len(rows)) == (StoreUnavailableError, 1)
+    assert (type(error), len(rows)) == (StoreTimeoutError, 1)
     assert await list_nodes(database) == {}
 
 
