@@ -54,3 +54,19 @@ must go one at a time, and start and end take 20 s.
 
 The run with groups gains more, because three quarters of its uplinks are in the warm-up, where no collar is pending. It has only single runs on a machine that other work
 overloaded: 452 s before, and 264 s with the idle uplinks together and six nodes. With the kept deferral of uplinks, a fleet of 12,000 had a p99 of 6.9 minutes, where the full one had 6.8 before.
+
+## Against release 0.4.2
+
+The rule that selected 8 nodes is removed. The packaged `dawn` defines each default, and a scenario should not depend on the machine. The comparison above was also unfair, with 8 nodes against 3.
+With three nodes each, in three alternating runs on 32 idle cores:
+
+| | Release 0.4.2 | Commit 5a74bcac |
+|---|---|---|
+| Wall time, s | 122, 124, 134 | 94, 96, 101 |
+| CPU time, s | 1,057 to 1,094 | 869 to 942 |
+| Start; registration and rollout; read-back; check and report, in the median run | 7; 94; 10; 12 | 7; 74; 4; 11 |
+| p99, minutes | 46.7 to 47.1 | 46.9 to 47.0 |
+
+**So the target of half is missed, at 0.78.** Three nodes gave the same time as eight had, so more nodes are no remedy by themselves. At a fifth of the size, the three nodes used 84 CPU seconds against 118, the simulator 101 against 118,
+and the ingress 30 against 48. In a sampled profile of the nodes and their API workers, the reconciler had 7% of the samples, and the whole handling of webhook batches 10%. No other part of the nodes' Python had more than 6%.
+Half of 124 s would leave 40 s for the rollout, which only larger batches could reach, and [those change the results](#a-wrong-guess-one-second-is-harmless).

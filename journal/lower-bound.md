@@ -91,3 +91,20 @@ nothing once the edits are spread at random over several cycles, as in `dawn`.
 
 Read without finding a gap: the uniform wait for the first report, which is optimistic for any jitter; the order of arrival in the linear program; the bursts that it
 allows each limit; and the edits that it serves at no cost. The fragment count is a stated condition, not a proven minimum.
+
+## The repair
+
+Both gaps came from one assumption: that the wait for the first report is uniform and independent. A scheduler can change that wait, but only before the edit, because a collar listens only after its own uplink.
+So the run now records each collar's real wait, and whether it was polling.
+
+| Option | Outcome |
+|---|---|
+| Let every collar poll in the bound | Not built. It holds for all schedulers at once, but is a few seconds with groups, and so says nothing. |
+| Only the run's own waits | Not built. With few edits, another run of the same scheduler could beat it. |
+| The lower of two whole bounds, for uniform and for real waits | Built first. It solves the linear programs twice. |
+| **The better of the two cases at each step of one search** | Kept. |
+
+No scheduler can now beat the bound in its own report, and the counterexample's test passes. The bound of `dawn` with groups is still 4.8 minutes. It still does not bound a *different* scheduler that keeps all collars polling.
+
+A second reader checked the argument, without running a scheduler, and found one gap of seconds: a fragment in a window that was open at the edit has a negative wait, not one of 0. That is fixed.
+The Poisson margin of the capacity step remains an approximation.

@@ -57,12 +57,47 @@ is likely to be lost and to destroy one. Weak members lost eight and more prompt
 **Wrong guess: aging.** On full gateways, members poll for 20 rounds while unicast takes each slot, because a later fragment is worth only 30 s. Multiplying that by the rounds without a fragment
 took the late collars of the seven workloads from 1,742 to 1,551. But their p99 went from 17.6 to 18.1, and the late collars of `storm` from 110 to 138. It was not kept.
 
+**Wrong guess: 25 s of each cycle without bursts.** That should have let the collars outside groups be heard. On four seeds, 10 of them were late with the gap and 10 without, and the late collars rose from 386 to 546.
+
+The final comparison used the four largest cells of four seeds (17,589 collars), twice each. Late collars were 345 and 345 before, and 337 and 355 after. Collars without a known group at time 0 fell from 21 to 13.
+
+## Seeds that were not used for tuning
+
+On a cluster, before (seeds 911 to 914) and after (931 to 933):
+
+| Case | p99 before; after | Last collar before; after |
+|---|---|---|
+| `storm` | 11.4, 10.6, 10.6, 13.4; 10.6, 10.1, 10.9 | 77, 36, 72, 56; 173, 15, 62 |
+| `field` | 6.8, 6.4, 6.3; 6.3, 6.3, 6.7 | 30, 10, 16; 12, 15, 13 |
+| A warm-up of 30 minutes | 10.2, 12.6, 9.8; 9.6, 7.8, 12.8 | 16, 29, 16; 20, 14, 29 |
+| Crowded farms | 12.0, 6.2, 7.2; 6.6, 6.6, 7.2 | 19, 14, 10; 14, 11, 12 |
+| A release in mid-rollout | 9.5, 9.5, 9.5; 9.5, 61 (a ranch's only gateway), 9.3 | 19, 20, 19; 20, 75, 23 |
+
+The p99 of the [27 generated workloads](last-collars.md#seeds-that-were-not-used-for-tuning), in process, with other dead gateways than before:
+
+| Kind | Before | After |
+|---|---|---|
+| Missing GPS | 6.9, 6.5 | 6.9, 6.4 |
+| Crowded gateways | 9.8, 6.9 | 8.8, 6.9 |
+| Regrouped herds | 6.6, 9.6 | 6.6, 9.1 |
+| Collars without groups | **17.8, 11.3** | **16.5, 12.1** |
+| Unreliable server | 7.8, 8.1 | 8.0, 7.7 |
+| Busy consumer | 6.7, 6.7 | 6.7, 6.8 |
+| Weak links | 8.6, 8.6 | **13.6, 10.3** |
+| Uneven ranches | 6.2, 6.8 | 6.2, 6.8 |
+| Release with two dead gateways | **13.5, 13.1** | **13.5, 13.3** |
+| Nine mixtures | 6.4 to **24** | 6.4 to **25** |
+| Geometric mean; that for whole herds | 9.5; 17.3 | 9.7; 16.7 |
+
+The weak links looked like a regression, so both ran three times with other random numbers. Seed 3003 took 8.7 to 9.6 before this work and 10.1 to 13.6 after it, and seed 3021 took 8.8 to 10.8 and 7.7 to 10.3.
+Their p99 is the fifteenth slowest collar, and the cause for seed 3003 was not traced.
+
 ## What stands in the way
 
 - **The last collar of `storm`.** Bursts fill the cycle, so a report outside them overlaps at least two others. The weakest collars without a group were heard in 0 to 2 of their first 24 reports, and
   in about a tenth of the later ones. About one collar in 4,000 is in that state, and waits an hour on average for a chance. No backend can answer a report that no gateway hears.
-  Release 0.4.2 had short reports in common slots. Two remedies were not built: announcements in compact slots, which change the firmware, and 30 s of each cycle without bursts, which
-  add a tenth to the load that already decides the p99.
+  Release 0.4.2 had short reports in common slots. Announcements in compact slots would need other firmware, and were not built.
 - **Its p99.** Three quarters of the late collars have their fence, and have lost both their first receipt and the next idle one.
 - **A warm-up of 30 minutes.** Of 74 late collars in three runs, 64 had no group at time 0. In the traces they were heard in each cycle and found the gateway full.
   143 set-ups need 24 minutes of a gateway, which starts after 5.5, and the busiest gateways have more collars than that.
+- **Thieves, collars that cannot join a group, and energy without GPS** are [as before](last-collars.md#what-stands-in-the-way). This work did not address them.
