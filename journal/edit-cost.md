@@ -94,12 +94,15 @@ a future one, gets the scan of the whole ranch. The queue's bound likewise only 
 
 ## What stands in the way
 
+On an idle machine, commit 32a2c9e9 took 39.0 and 40.3 ms an edit: 18 in the worker, 9 in the nodes, 9 in the primary's sessions and 4 in replication. The release of 55,000 took 1.22 and 1.47 s, and 1.44 s at e69967e4.
+So the load of the shared machine did not explain the misses, and the last changes to the release are within the noise.
+
 The profile is flat. Of the worker's time, about 4.5 ms are geometry: 1.5 for validation and warnings, 1.3 for the opening between two
 paddocks, and 0.5 each for positions and for the response. FastAPI takes 1, two threads 1, and the rest is round trips with cold caches.
 The primary visits each collar five times: for the sample of positions, the holdings, the update and two loads.
 
 The next step would be to run the load once, inside the edit's transaction, and to send its rows with the notification. That saves one
-load, two transactions and two barriers, or about 6 ms. Even then, 20 ms needs an idle machine.
+load, two transactions and two barriers, or about 6 ms. That would leave 33 ms.
 
 The benchmark puts all herds on the same land, so each edit also finds 32 overlapping fences. That costs about 2.5 ms, which a real edit would mostly not pay.
 

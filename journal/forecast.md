@@ -47,7 +47,7 @@ together cost accuracy: 82%, 83% and 82% on the same seeds.
 
 One node used at most 8 processes, observed the whole fleet before it answered, and pickled all gateways again for each cell. Three cells of
 `dawn` with every herd moving took 5.2 to 7.3 ms of CPU time a collar, without groups and without a late ranch. That is 7 minutes for a
-million collars on 16 cores; at a load average of 100, it was 7.5 to 10.4 ms, or 10 minutes. So the simulation stayed as it is, and only its distribution changed. No forecast of that size was run.
+million collars on 16 cores; at a load average of 100, it was 7.5 to 10.4 ms, or 10 minutes. So at first only the distribution changed.
 
 | Option | Verdict |
 |---|---|
@@ -55,3 +55,31 @@ million collars on 16 cores; at a load average of 100, it was 7.5 to 10.4 ms, or
 | The accepting worker sends each cell to a peer, as a call | Chosen. A peer that fails returns its cell. The forecast still ends with its coordinator. |
 
 A CPU is identified by its machine's boot id and its index, so ten nodes on one machine start no more processes than one.
+
+### The real runs
+
+**That extrapolation was a wrong guess, and the target of 10 minutes is missed.** `benchmarks.load.fleet_forecast` ran twice on an idle machine, with 16 cores for the cluster.
+The fleet's idle reports left the forecast 12 of them, or 7,200 s of CPU time for the target. The machine allowed no longer run.
+
+| Commit | Stopped unfinished after | CPU time of the predictions |
+|---|---|---|
+| e69967e4 | 690 s | 8,312 s |
+| 32a2c9e9, with muted collars | 700 s | 8,193 s |
+
+A simulation's profile is flat, so we removed uplinks instead. Once it has been heard, a collar that awaits no fence is *muted*: its uplinks only occupy the air.
+Groups and ChirpStack's accounting depend on idle reports, so they keep them.
+
+| Variant | CPU time of a simulation | p50; p99, as a ratio to the full one |
+|---|---|---|
+| Muted only after the receipt | 0.8 times, in one cell | Not compared |
+| Also muted before the edit (chosen) | 0.65 times, in 14 alternating pairs on four cells | 1.01; 1.00 over 42 ranches and seeds, with standard deviations of 0.03 and 0.05 |
+
+A cell without a late ranch then takes 5 to 9 ms a collar at a load average of about 30. Two thirds of that are the uplinks of waiting collars.
+
+**The second wrong guess** was that this would suffice, because a fleet of 12,000 had no late ranch. One of 30,000 did not finish in 330 s on four busy cores. Its 18 largest cells all had
+late ranches, and took 49 to 84 ms a collar: each late ranch adds two simulations of the whole cell for gateway sites, and the cell one for planning ahead. At that rate, a million collars take one to two hours.
+
+The cell that we inspected had a link loss of 32%, from 147 frames, although the load generator has no radio. The probable cause is that the overloaded warm-up refused webhooks, which the survey cannot
+tell from lost frames. We do not know how many ranches were late in the large runs, because a forecast shows nothing until it ends. So they may overstate a real fleet's duration.
+
+What remains to be done: a benchmark that waits until the survey has outweighed its warm-up, and a forecast that publishes the latencies first and simulates remedies only for the slowest ranches.

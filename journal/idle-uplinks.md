@@ -135,3 +135,21 @@ No run refused a receipt or an edit, or had a wrong final state. On The Things S
 - The nodes fell from 431 µs to 297, which is more than the changes above add up to. The earlier figure is from other machines, and fewer reloads and emptier cores probably help too. Those shares were not separated.
 - **ChirpStack costs 1.47 times as much**, although it had only 15,400 enqueues and 7,900 receipts. Ten nodes now carry the rate.
 - A collar takes 4,450 bytes in its nodes, against 4,140 in 0.4.2.
+
+## The final runs
+
+The same command ran on another such machine. "New" is e1b43744, whose path of a webhook through the ingress and the nodes has no further optimization for The Things Stack.
+
+| Run | Ingress | Nodes | API | Store | All | Uplinks refused | Enqueue p99, ms | Edit p99, ms | Withheld, s |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.4.2 | 145; 142 | 532; 532 | 37; 35 | 179; 185 | 896; 896 | 0; 727 | 189; 177 | 511; 420 | 745 |
+| New | 107; 108 | 306; 296 | 36; 33 | 169; 140 | 619; 580 | 0; 0 | 96; 39 | 361; 206 | 2 |
+| 0.4.2 | 146; 144 | 540; 536 | 37; 35 | 195; 178 | 921; 896 | 1,099; 127 | 273; 107 | 534; 449 | 1 |
+| New | 103; 100 | 284; 279 | 35; 31 | 148; 126 | 572; 540 | 0; 0 | 59; 40 | 511; 169 | 1 |
+| 0.4.2 | 182; 212 | 566; 617 | 47; 52 | 203; 242 | 1,001; 1,127 | 15,869; 57,491 | 317; 595 | 545; 805 | 160 |
+| New | 108; 107 | 300; 290 | 36; 33 | 160; 133 | 606; 564 | 0; 0 | 76; 42 | 215; 185 | 14, with the next |
+| New, ChirpStack | 120; 116 | 503; 475 | 38; 39 | 132; 164 | 795; 797 | 16; 0 | 354; 68 | 823; 279 | |
+
+The ratio is again **0.63**, and 0.60 for the only pair without withheld time. The store's fell to 0.72, while the nodes' (0.54) and the ingress's (0.74) did not fall.
+The ingress and the nodes alone cost 397 µs, against 314 for everything, so [the waits for memory](#the-node-waits-for-memory) still stand in the way.
+ChirpStack costs 1.41 times as much, with 15,300 enqueues instead of 27,000. Of its 233 further µs, 185 are in the nodes.
