@@ -141,3 +141,62 @@ and one generator machine lost 40% of its time to its host. So the senders were 
 After 20 minutes of warm-up, 786,019 collars had received a group frame, so most were still being set up. No receipt and none of 36,792 group frames failed, and every final state was correct.
 An uplink took 718 µs in the nodes and 219 µs in the store. 3,475 uplinks were refused, nearly all in the last 26 s, and the enqueue p99 was 377 ms. The nodes of the slowest machine were 70% busy, and the others 48% to 64%.
 The logs were lost before that was traced. The collector's pauses would explain it.
+
+## The final runs
+
+Commit e1b43744 ran on two new clusters at the same time, with the generators' log of each second as the only patch. `max_wal_size` and `wal_keep_size` were 5 GB, to fit disks of 23 GB.
+Eight of the first cluster's nine machines needed 7.5 to 9.5 ms for the Python loop, where a fast one needs 4.3. No machine was replaced.
+
+| Network server | Store and ingress | Nodes | Generators |
+|---|---|---|---|
+| The Things Stack | 3 machines of 8 cores; each standby has 5 ingress processes and 2 nodes | 6 machines of 4 cores, with 3 nodes each | 21, on 24 cores |
+| ChirpStack | The same, with 1 node on each standby | 6 machines of 6 cores, with 5 nodes each | 42, on 48 cores |
+
+One node on each of the six machines had API workers. [The manual](../docs/performance.md#three-million-collars-on-48-cores) has the figures for each target, and [the previous entry](three-million-collars-recovery.md#the-final-runs) those that they replace.
+
+### Ten minutes at 54,000 a second
+
+| Minute | The Things Stack: refused | Receipts failed | Reads that finally failed | nginx; nodes, µs per answered uplink | ChirpStack: refused | Receipts failed | nginx; nodes, µs |
+|---|---|---|---|---|---|---|---|
+| 1 | 4% | 0 | 29% | 6; 310 | 2% | 0 | 5; 459 |
+| 3 | 9% | 0 | 49% | 13; 330 | 1% | 0 | 7; 458 |
+| 5 | 12% | 0 | 57% | 17; 340 | 8% | 0 | 19; 493 |
+| 7 | 21% | 39 | 78% | 30; 380 | 10% | 30 | 30; 499 |
+| 9 | 24% | 35 | 73% | 33; 394 | 16% | 96 | 34; 534 |
+| The next, at 15,000 | 2% | 0 | 43% | 75; 907 | 3% | 1 | 93; 1,241 |
+
+Failed receipts fell from 0.8% to 0.04%, and from 87% to 20% at 90,000 a second. **But the mean throughput fell too**, from 47,500 to 45,600, the slowest release rose from 1.8 to 5.4 s, and the recovery from 3 s to over a minute.
+The earlier run had other machines and another layout, so this does not show whether a change is to blame. One could be: a node now counts as overloaded earlier, so it may limit API requests sooner and for longer.
+
+The decline is a feedback that the earlier runs of under three minutes could not show. An overloaded node runs few API requests, and each client repeats its request for about 100 s. So 500 reads a second become tens of thousands of waiting clients.
+`Retry-After` is at most 30 s, so they return at far more than the intended 25 a second for each node. nginx's time grew fivefold, and each refusal costs the node's event loop a TLS request. That sheds more uplinks, whose gaps cost more again.
+This rests on nginx's time and the counts of failed reads. No profile was taken in those minutes, and the last failed receipts were not traced.
+
+| Load, behind The Things Stack | Machines | Services | Other | Withheld | Disk wait | Idle | Sent, MB/s |
+|---|---|---|---|---|---|---|---|
+| 15,000, second minute | Primary | 34% | 11% | 9% | 0% | 46% | 39 |
+| | Standbys | 22% | 15% | 2% | 0% | 60% | 5 |
+| | Nodes | 34% | 9% | 1% | 0% | 58% | 2 |
+| 54,000, second minute | Primary | 63% | 8% | 11% | 0% | 17% | 72 |
+| | Standbys | 52% | 19% | 0% | 0% | 28% | 16 |
+| | Nodes | 69% | 15% | 2% | 0% | 14% | 4 |
+
+### The faults
+
+**It was a mistake to inject them after the overload.** Neither cluster was normal when the first machine was cut off, so those figures include its remains. The kill behind The Things Stack came after 28 normal seconds: it was normal after 6 s, and refused nothing.
+A ChirpStack cluster of 48 cores, at an earlier commit and without a preceding overload, refused about 1,800 uplinks in the 9 s after a kill, and was normal after about 18 s.
+
+Both former primaries were rewound, in 94 and 102 s. Both successors also ran an ingress and nodes, and the clusters refused 2% to 3% of the uplinks until the runs ended. The nodes on the standbys that helped at 54,000 a second thus cost
+the failover its reserve.
+
+Behind ChirpStack, all nodes now start. [The reserve](three-million-collars-recovery.md#chirpstack-does-not-restart) no longer delays them, but each new owner then reads the frame logs of the collars whose uplinks it may have missed. That doubled the nodes' time
+per uplink for minutes.
+
+The benchmark times a release, but not its undo, and starts the next only after that. An outage that meets the undo is thus missing from its slowest release, as both were behind ChirpStack.
+
+### What stands in the way
+
+1. **Refusing an API request costs the node.** nginx should refuse them while the node is overloaded, or the API should run in nodes that own no ranches.
+2. The nodes' CPU time: 24 to 28 slow cores answer about 52,000 uplinks a second, and an uplink after a gap costs several times as much.
+3. A cut is detected after 2 s, and the takeover's reloads then take 4 s or more of the survivors' spare time.
+4. An edit takes 160 to 190 ms at the median, so a p99 of 300 ms leaves little for a slow machine. Half of the enqueue's 50 ms is the batch interval.
