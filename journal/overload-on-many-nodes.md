@@ -168,7 +168,7 @@ One node on each of the six machines had API workers. [The manual](../docs/perfo
 Failed receipts fell from 0.8% to 0.04%, and from 87% to 20% at 90,000 a second. **But the mean throughput fell too**, from 47,500 to 45,600, the slowest release rose from 1.8 to 5.4 s, and the recovery from 3 s to over a minute.
 The earlier run had other machines and another layout, so this does not show whether a change is to blame. One could be: a node now counts as overloaded earlier, so it may limit API requests sooner and for longer.
 
-The decline is a feedback that the earlier runs of under three minutes could not show. An overloaded node runs few API requests, and each client repeats its request for about 100 s. So 500 reads a second become tens of thousands of waiting clients.
+The decline is a feedback that the short runs above were too brief to expose. An overloaded node runs few API requests, and each client repeats its request for about 100 s. So 500 reads a second become tens of thousands of waiting clients.
 `Retry-After` is at most 30 s, so they return at far more than the intended 25 a second for each node. nginx's time grew fivefold, and each refusal costs the node's event loop a TLS request. That sheds more uplinks, whose gaps cost more again.
 This rests on nginx's time and the counts of failed reads. No profile was taken in those minutes, and the last failed receipts were not traced.
 
