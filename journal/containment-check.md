@@ -172,7 +172,7 @@ one search of 200,000 operations without a failure does not show that none is le
 
 ## Open failures
 
-No search of 200,000 operations has yet been free of failures. On ada267ea, 2 of 3,816 sequences failed in 208,476 operations. One of them read
+[Later searches](model-based-test.md#searches-for-release-050) had 200,000 operations without a failure, but none here did. On ada267ea, 2 of 3,816 sequences failed in 208,476 operations. One of them read
 a herd's counts too early. On 1f856981, 2 of 4,224 failed in 231,561 operations. On its commit,
 `python -m tests.model run --first-seed SEED --sequence-count 1` repeats each.
 

@@ -147,3 +147,20 @@ statement, so the restore could not go on. The server now checks its clients' so
 | 58000270 | Fixed earlier. It passes. | |
 
 93005 and 80000004 depend on the latencies, so they were replayed with other seeds of `SetTiming` until they failed.
+
+## Searches for release 0.5.0
+
+Each first seed stands for 400 sequences. After the fixes above, 231,645 operations passed in 4,800 sequences, and none failed. Of those operations,
+115,289 ran on e1b43744, and the others on two earlier states of the source.
+
+| Commit | First seeds | Weights | Operations | Failed |
+|---|---|---|---|---|
+| a51e839b, before the fixes | 80,000,000; 80,100,000 | Restores; default | 17,595; 22,068 | 80000004; 80100280 |
+| With those fixes | 81,000,000 to 81,200,000 | Restores; default; area releases | 17,798; 22,148; 18,420 | 0 |
+| 6522ce5a | 82,000,000 to 82,200,000 | Restores; default; area releases | 17,666; 22,032; 18,292 | 0 |
+| e1b43744 | 84,000,000 to 84,300,000 | Restores; default; area releases; herds | 17,856; 21,917; 18,077; 18,064 | 0 |
+| e1b43744 | 84,400,000; 84,500,000 | Restores; default | 17,742; 21,633 | 0 |
+
+`tests.restores` passed 3,370 operations from seed 83,000,000, with the fixes.
+
+80000004 passed when its printed steps were replayed on the same commit. So a replay is not always exact, and the cause of that is not traced.
