@@ -52,3 +52,14 @@ Another 357 reads were not skipped, nearly all during the first ten minutes of t
 What remains is spread out. In a profile of that node, charging each uplink as answered was 4.4%, the timers and the refund 3.8%, and leases 2.6%. The first two go to cache misses on three gateways' accounts.
 
 **After a cold start** with three million collars, finding the overdue devices stalled a node for 40 to 100 ms each second, because it scanned every inherited collar. They are now in a heap.
+
+**A million collars**, on 10 nodes and 16 cores at 15,000 uplinks a second, with commit e1b43744. On a quiet host, one run behind ChirpStack cost 1.41 times The Things Stack. I expected that its 40 s had
+ended before the broker's evidence began, and ran four phases of 20 s, once for each server. The host withheld 441 s and 607 s of CPU time from those runs and the ones before them:
+
+| µs per answered uplink | Nodes | All services | Uplinks refused, of 300,000 | Enqueues |
+|---|---|---|---|---|
+| The Things Stack | 388; 347; 349; 377 | 803; 696; 724; 751 | 0 | 33,700; 27,000; 25,600; 25,600 |
+| ChirpStack | 576; 488; 495; 520 | 949; 849; 829; 860 | 29,292; 971; 488; 13,426 | 13,300; 15,200; 16,300; 16,600 |
+
+The ratios are 1.14 to 1.22, but **this does not show the target of 1.25**. The withheld time raised The Things Stack's figure by a quarter, ChirpStack did less work and refused uplinks, and its nodes still cost
+1.4 times as much. The guess was probably wrong too: the later phases are no cheaper than the second. The load generator does not count the reads, so the share that was skipped at this size is unknown. Count that first.

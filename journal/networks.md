@@ -121,6 +121,34 @@ Timed alone, finding the network and rewriting an uplink's ids takes 1.4 µs. Re
 Stack, my timeout of 20 minutes ended it at 399 of 400, unchecked.
 A [later run](timed-multicast.md#with-the-final-wire-format) there confirmed all 400 without a violation, with a p99 of 10.1 minutes.
 
+## Results of release 0.5.0
+
+All are of commit e1b43744. No run of `mixed_networks.py` had a violation or an unconfirmed collar:
+
+| p99, s | Alone | Together | With faults |
+|---|---|---|---|
+| `default` | 1,948 | 1,962 | 1,997 |
+| `americas` | 5,111 | 5,157 | 5,322 |
+| `pacific` | 2,883 | 2,910 | 3,079 |
+| `europe` | 3,070 | 3,043 | 3,041 |
+
+The largest difference is 6.8%, on the network that the fault delays. `test_real_move.py` passed again. `interop` with groups confirmed 400 of 400 without a violation behind both real servers,
+with a p99 of 5.2 minutes on The Things Stack and 5.0 on ChirpStack. Groups served 275 and 276 of those assignments.
+
+`benchmarks.small_ranches` ran 7,000 ranches on 6 nodes at 4,000 uplinks a second, on a machine that ran nothing else. The rows are in the order of the runs, and have the second phase:
+
+| Networks | µs per uplink | Of that, the nodes | CPU time that the host withheld, s |
+|---|---|---|---|
+| 1 | 1,873 | 903 | 53 |
+| 200 | 1,804 | 888 | 0.4 |
+| 1 | 1,892 | 918 | 0.6 |
+| 200 | 2,285 | 1,077 | 149 |
+| 1 | 2,251 | 1,086 | 441, with a following run of a million collars |
+| 200 | 2,050 | 997 | 607, likewise |
+
+The medians differ by 8%, and equal runs by up to 27%, so **equal cost is still not shown**. The cost follows the host's load, and the two undisturbed runs show none for the networks.
+In a profile, qualifying the ids had been 1% of a node. Its cache was removed, on the guess that a cold entry costs more than a concatenation. That was not measured alone.
+
 ## What failed
 
 - The first test of the shared gateway passed for the wrong reason: it sent its uplinks within milliseconds, so the gateway's
