@@ -58,3 +58,12 @@ best gateway has sent seven frames in 20 minutes. Priming it only after an edit 
 - The simulated delays are exponential and independent, and so is the backend's model. A cellular link has longer tails.
 - The tolerance is chosen when a group is formed. A gateway that loses its GPS later serves a narrow group with the first option's results.
 - The Things Stack needs a second between the *requested* times of a session's frames. Two gateways whose offsets differ by over 0.2 s can lose the second frame.
+
+## Release 0.5.0 at full size
+
+One run each of `dawn` with no GPS gateway, on a cluster with the source of commit e1b43744. None had a violation or an unconfirmed collar.
+
+| Collars; seed | The Things Stack: p99; last collar, minutes | ChirpStack |
+|---|---|---|
+| 6,000; 931 | 6.7; 10.1 | 6.9; 9.9 |
+| 60,000; 934 | 7.3; 11.8 | 6.8; 11.0 |
